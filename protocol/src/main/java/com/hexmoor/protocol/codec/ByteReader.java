@@ -1,0 +1,122 @@
+package com.hexmoor.protocol.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A reusable cursor over what {@link ByteWriter} wrote. Overruns throw {@link MalformedDataException}. */
+public final class ByteReader {
+    private byte[] bytes;
+    private int offset;
+    private int limit;
+
+    public ByteReader() {
+        this(new byte[0]);
+    }
+
+    public ByteReader(byte[] bytes) {
+        this.bytes = bytes;
+        this.limit = bytes.length;
+    }
+
+    public ByteReader wrap(byte[] source, int startOffset, int byteCount) {
+        bytes = source;
+        offset = startOffset;
+        limit = startOffset + byteCount;
+        return this;
+    }
+
+    public byte[] getArray() {
+        return bytes;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getRemaining() {
+        return limit - offset;
+    }
+
+    public boolean hasRemaining() {
+        return offset < limit;
+    }
+
+    /** Advances by byteCount and returns the offset of the skipped bytes. */
+    public int skip(int byteCount) {
+        if (byteCount < 0 || byteCount > limit - offset) {
+            throw createOverrun(byteCount);
+        }
+        int start = offset;
+        offset += byteCount;
+        return start;
+    }
+
+    /** Reads an unsigned byte. */
+    public int readByte() {
+        if (offset >= limit) {
+            throw createOverrun(1);
+        }
+        return bytes[offset++] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public int readInt() {
+        return Bytes.getInt(bytes, skip(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return Bytes.getLong(bytes, skip(Long.BYTES));
+    }
+
+    public long readVarint() {
+        int next = readByte();
+        long value = next & 0x7F;
+        for (int shift = 7; next >= 0x80; shift += 7) {
+            if (shift > 63) {
+                throw new MalformedDataException("varint is longer than 10 bytes");
+            }
+            next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+        }
+        return value;
+    }
+
+    public long readSignedVarint() {
+        long value = readVarint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** Reads a varint that must be in [0, Integer.MAX_VALUE]. */
+    public int readVarintAsInt() {
+        long value = readVarint();
+        if (value >>> 31 != 0) {
+            throw new MalformedDataException("value=" + Long.toUnsignedString(value) + " exceeds 31 bits");
+        }
+        return (int) value;
+    }
+
+    /** Reads the count of elements of at least one byte each, so that the caller may allocate by it. */
+    public int readCount() {
+        int count = readVarintAsInt();
+        if (count > limit - offset) {
+            throw createOverrun(count);
+        }
+        return count;
+    }
+
+    public byte[] readSizedBytes() {
+        int start = skip(readCount());
+        return Arrays.copyOfRange(bytes, start, offset);
+    }
+
+    public String readString() {
+        return new String(readSizedBytes(), StandardCharsets.UTF_8);
+    }
+
+    private MalformedDataException createOverrun(int byteCount) {
+        return new MalformedDataException("byteCount=" + byteCount + " exceeds remaining=" + (limit - offset));
+    }
+}

@@ -1,0 +1,28 @@
+package com.hexmoor.server.runtime;
+
+import java.util.List;
+
+/**
+ * A node's data directory. Paths are relative and use "/". Methods block, are thread-safe, and throw {@link
+ * java.io.UncheckedIOException}. Writes are durable only after {@link DiskFile#sync()}; a creation, rename or deletion
+ * is durable only after {@link #syncDirectory}.
+ */
+public interface Disk {
+    /** Opens path, creating the file, and durably its directories, if absent. */
+    DiskFile open(String path);
+
+    boolean exists(String path);
+
+    /** Returns the sorted names of the files in directory; none if it is absent. */
+    List<String> list(String directory);
+
+    /** Atomically replaces target with source, in the same directory. */
+    void rename(String source, String target);
+
+    /** Deletes path if it exists. Open handles stay readable. */
+    void delete(String path);
+
+    void syncDirectory(String directory);
+
+    long getFreeBytes();
+}

@@ -1,0 +1,19 @@
+package com.hexmoor.server.runtime;
+
+/** An open file with positional, thread-safe access. */
+public interface DiskFile extends AutoCloseable {
+    long getSize();
+
+    /** Returns the number of bytes read, which is below length only at the end of the file. */
+    int read(long fileOffset, byte[] target, int offset, int length);
+
+    void write(long fileOffset, byte[] source, int offset, int length);
+
+    void truncate(long size);
+
+    /** Makes the content and size durable. A failure must stop the process, because a retry can succeed falsely. */
+    void sync();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,30 @@
+package com.hexmoor.server.runtime;
+
+import com.hexmoor.protocol.codec.ByteReader;
+
+/**
+ * The logic of one role. Its constructor and every method run on the node thread, never reentrantly. An exception
+ * stops the process, except that a malformed message from a client only closes that client's link.
+ */
+public interface Node {
+    /** Handles a message. The node owns the reader and its array, and may retain both. */
+    void onMessage(Link link, ByteReader message);
+
+    /** Reports, once and never from inside {@link Link#close()}, that link failed to connect or has closed. */
+    void onClosed(Link link);
+
+    /**
+     * Runs timers and sends coalesced output. It is called at start, after each burst of messages and background
+     * completions, and at the returned deadline.
+     *
+     * @return the value of {@link NodeRuntime#getNanoTime()} at which to call again at the latest
+     */
+    long doWork(long nowNanos);
+
+    NodeStatus getStatus();
+
+    /** Starts a graceful stop; the node runs onStopped when the process may exit. */
+    default void shutDown(Runnable onStopped) {
+        onStopped.run();
+    }
+}

@@ -1,0 +1,43 @@
+package com.hexmoor.server.runtime;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
+import java.util.function.DoubleSupplier;
+import java.util.random.RandomGenerator;
+
+/** A node's only access to the outside, so that production and the simulator run the same logic. */
+public interface NodeRuntime {
+    ClusterConfig getCluster();
+
+    NodeConfig getSelf();
+
+    /** Returns monotonic time, which is positive and never wraps. */
+    long getNanoTime();
+
+    /** Returns wall-clock time, which may jump. */
+    long getEpochMillis();
+
+    RandomGenerator getRandom();
+
+    /** Starts a new link to the node with index peer. Messages may be sent at once. */
+    Link connect(int peer);
+
+    Disk getDisk();
+
+    /** Creates a queue of tasks that run off the node thread, one at a time and in order. */
+    BackgroundQueue createBackgroundQueue(String name);
+
+    WorkerPool getWorkers();
+
+    /** Returns the heap size, by which a node sizes its caches and windows. */
+    long getMemoryBytes();
+
+    /** Logs an event; fields alternate names and values. */
+    void log(System.Logger.Level level, String event, Object... fields);
+
+    /**
+     * Exports a metric, which is a counter if name ends in "_total". value is read on the node thread; labels
+     * alternate names and values. Registering the same name and labels again replaces the supplier.
+     */
+    void registerMetric(String name, String help, DoubleSupplier value, String... labels);
+}

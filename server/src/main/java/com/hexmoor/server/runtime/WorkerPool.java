@@ -1,0 +1,12 @@
+package com.hexmoor.server.runtime;
+
+import java.util.function.IntConsumer;
+
+/** Fork-join parallelism for the node thread. */
+public interface WorkerPool {
+    /** Returns the number of workers, counting the node thread: 1 to 8. */
+    int getWorkerCount();
+
+    /** Runs task once for each index in [0, taskCount), in any order and concurrently, and returns when all end. */
+    void runAll(int taskCount, IntConsumer task);
+}

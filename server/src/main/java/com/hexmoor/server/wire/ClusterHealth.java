@@ -1,0 +1,52 @@
+package com.hexmoor.server.wire;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One relay's view of every replica, for admission control and for routing queries.
+ *
+ * @param position the last position that the relay has sliced
+ * @param ledgers by ledger index
+ */
+public record ClusterHealth(long position, List<Ledger> ledgers) {
+    /**
+     * @param available whether a majority of the ledger's three replicas is alive and able to store work
+     * @param lagMillis how long the oldest batch that the second-fastest replica has not executed has waited
+     * @param saturated whether the ledger holds its maximum of unsettled checks, so that new debits must be refused
+     * @param saturatedAccounts accounts that hold their maximum of unsettled checks
+     * @param liveNodes the indexes of the nodes, standby included, whose replicas are alive; least lag first
+     */
+    public record Ledger(
+            boolean available, int lagMillis, boolean saturated, List<Long> saturatedAccounts, List<Integer> liveNodes) {}
+
+    public void encode(ByteWriter out) {
+        out.writeVarint(position).writeVarint(ledgers.size());
+        for (Ledger ledger : ledgers) {
+            out.writeBoolean(ledger.available).writeVarint(ledger.lagMillis).writeBoolean(ledger.saturated);
+            out.writeVarint(ledger.saturatedAccounts.size());
+            ledger.saturatedAccounts.forEach(out::writeVarint);
+            out.writeVarint(ledger.liveNodes.size());
+            ledger.liveNodes.forEach(out::writeVarint);
+        }
+    }
+
+    public static ClusterHealth decode(ByteReader in) {
+        long position = in.readVarint();
+        var ledgers = new ArrayList<Ledger>();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            var ledger = new Ledger(
+                    in.readBoolean(), in.readVarintAsInt(), in.readBoolean(), new ArrayList<>(), new ArrayList<>());
+            for (int count = in.readCount(); count > 0; count--) {
+                ledger.saturatedAccounts.add(in.readVarint());
+            }
+            for (int count = in.readCount(); count > 0; count--) {
+                ledger.liveNodes.add(in.readVarintAsInt());
+            }
+            ledgers.add(ledger);
+        }
+        return new ClusterHealth(position, ledgers);
+    }
+}

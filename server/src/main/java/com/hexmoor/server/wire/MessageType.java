@@ -1,0 +1,69 @@
+package com.hexmoor.server.wire;
+
+/** The first byte of every message between nodes. Replies travel on the link of their request. */
+public final class MessageType {
+    /** Types 1-19 are private to the sequencers, and 20-39 are between a gateway and a sequencer. */
+    public static final int LAST_SEQUENCER_TYPE = 39;
+
+    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch. */
+    public static final int SUBSCRIBE_BATCHES = 40;
+
+    /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es. Also sent as a heartbeat. */
+    public static final int BATCHES = 41;
+
+    /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
+    public static final int BATCHES_UNAVAILABLE = 42;
+
+    /** Replica to sequencer: varint ledger, {@link LogCursor}. */
+    public static final int FETCH_SLICE = 43;
+
+    /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
+    public static final int SLICE = 44;
+
+    /** Replica to sequencers: count, then for each hosted replica varint ledger and varint durable position. */
+    public static final int DURABLE_POSITIONS = 45;
+
+    /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
+    public static final int SUBSCRIBE_RESULTS = 50;
+
+    /** Relay to gateway; see {@link ResultStream}. */
+    public static final int RESULTS = 51;
+
+    /** Relay to gateway: a {@link ClusterHealth}. */
+    public static final int HEALTH = 52;
+
+    /**
+     * Gateway to relay: varint minPosition, then items of varint token, varint ledger and varint account. All items
+     * are read at one position, at least minPosition. Each is answered by itself in RESULTS, or never.
+     */
+    public static final int READ_BALANCES = 53;
+
+    /** Relay to ledger node. */
+    public static final int FEED = 60;
+
+    /** Ledger node to relay. */
+    public static final int PUBLICATION = 61;
+
+    /** Relay to relay. */
+    public static final int SHARED_OUTCOMES = 62;
+
+    /** Any node to ledger node: varint ledger, then ascending positions as varint deltas. */
+    public static final int FETCH_OUTCOMES = 63;
+
+    /** Reply to FETCH_OUTCOMES: varint requested ledger, then a {@link ResultStream} of what the replica knows. */
+    public static final int OUTCOMES = 64;
+
+    /** Replica to sibling: varint ledger, varint afterPosition. */
+    public static final int FETCH_HISTORY = 65;
+
+    /** Reply to FETCH_HISTORY: varint ledger, then history records. */
+    public static final int HISTORY = 66;
+
+    /** Gateway to ledger node: varint ledger, varint request id, then a query. */
+    public static final int QUERY = 70;
+
+    /** Reply to QUERY: varint request id, then the answer. */
+    public static final int QUERY_REPLY = 71;
+
+    private MessageType() {}
+}

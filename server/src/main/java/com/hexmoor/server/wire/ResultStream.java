@@ -1,0 +1,160 @@
+package com.hexmoor.server.wire;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Outcome;
+
+/**
+ * Encodes what execution finds, in the order found. Each record starts with a varint that holds its kind and its
+ * position relative to the previous record's.
+ */
+public final class ResultStream {
+    /** The state in a balance record of an account that does not exist. */
+    public static final int STATE_NOT_FOUND = 3;
+    /** The state in a balance record when the read must be repeated, at a higher position or on another relay. */
+    public static final int STATE_RETRY = 4;
+
+    private static final int COMMITTED = 0;
+    private static final int OUTCOME = 1;
+    private static final int READS = 2;
+    private static final int CHAIN_LINK = 3;
+    private static final int CHAIN_END = 4;
+    private static final int PLACEMENT = 5;
+    private static final int BALANCE = 6;
+    private static final int KIND_BITS = 3;
+
+    /** Receives records. A record that a consumer does not override is ignored. */
+    public interface Handler {
+        /** originalPosition and originalTimeMillis are 0 unless outcome is a duplicate. */
+        default void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {}
+
+        /** The operations of a chunk have positions from firstPosition on. It precedes their outcomes from a relay. */
+        default void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {}
+
+        default void onBalance(long token, long position, int state, long balance, long overdraftLimit) {}
+
+        /** What ledger read for the operation at position: pairs of a check's rank byte and its signed varint read. */
+        default void onReads(long position, int ledger, byte[] bytes, int offset, int length) {}
+
+        /** The next undecided entry of an account's queue; see the graph package for the parameters. */
+        default void onChainLink(
+                long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {}
+
+        default void onChainEnd(long account) {}
+    }
+
+    private final ByteWriter out = new ByteWriter();
+    private long lastPosition;
+
+    public boolean isEmpty() {
+        return out.isEmpty();
+    }
+
+    public int getByteCount() {
+        return out.getLength();
+    }
+
+    public void addOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        if (outcome == Outcome.COMMITTED) {
+            writeHeader(COMMITTED, position);
+            return;
+        }
+        writeHeader(OUTCOME, position).writeVarint(outcome);
+        if (Outcome.isDuplicate(outcome)) {
+            out.writeVarint(originalPosition).writeVarint(originalTimeMillis);
+        }
+    }
+
+    public void addPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
+        writeHeader(PLACEMENT, firstPosition).writeVarint(sequenceNumber).writeVarint(timeMillis);
+    }
+
+    public void addBalance(long token, long position, int state, long balance, long overdraftLimit) {
+        writeHeader(BALANCE, position).writeVarint(token).writeByte(state);
+        out.writeSignedVarint(balance).writeVarint(overdraftLimit);
+    }
+
+    public void addReads(long position, int ledger, byte[] bytes, int offset, int length) {
+        writeHeader(READS, position).writeVarint(ledger).writeVarint(length).writeBytes(bytes, offset, length);
+    }
+
+    public void addChainLink(
+            long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
+        writeHeader(CHAIN_LINK, position).writeVarint(account).writeSignedVarint(delta);
+        out.writeSignedVarint(amount).writeByte(rank).writeByte(code);
+        if (code != 0) {
+            // Most checks have one open side, which this difference turns into a short varint.
+            out.writeSignedVarint(minimum).writeVarint(Long.MAX_VALUE - maximum);
+        }
+    }
+
+    public void addChainEnd(long account) {
+        writeHeader(CHAIN_END, lastPosition).writeVarint(account);
+    }
+
+    /** Appends the records to target, keeping them here. */
+    public void copyTo(ByteWriter target) {
+        target.writeBytes(out);
+    }
+
+    public void drainTo(ByteWriter target) {
+        copyTo(target);
+        clear();
+    }
+
+    public void clear() {
+        out.clear();
+        lastPosition = 0;
+    }
+
+    /** Passes every remaining record of in to handler. */
+    public static void decode(ByteReader in, Handler handler) {
+        long position = 0;
+        while (in.hasRemaining()) {
+            long header = in.readSignedVarint();
+            position += header >> KIND_BITS;
+            int kind = (int) header & ((1 << KIND_BITS) - 1);
+            if (kind == COMMITTED) {
+                handler.onOutcome(position, Outcome.COMMITTED, 0, 0);
+            } else if (kind == READS) {
+                int ledger = in.readVarintAsInt();
+                int length = in.readCount();
+                handler.onReads(position, ledger, in.getArray(), in.skip(length), length);
+            } else {
+                decodeRecord(kind, position, in, handler);
+            }
+        }
+    }
+
+    private static void decodeRecord(int kind, long position, ByteReader in, Handler handler) {
+        switch (kind) {
+            case OUTCOME -> {
+                int outcome = in.readVarintAsInt();
+                boolean duplicate = Outcome.isDuplicate(outcome);
+                handler.onOutcome(position, outcome, duplicate ? in.readVarint() : 0, duplicate ? in.readVarint() : 0);
+            }
+            case CHAIN_LINK -> {
+                long account = in.readVarint();
+                long delta = in.readSignedVarint();
+                long amount = in.readSignedVarint();
+                int rank = in.readByte();
+                int code = in.readByte();
+                long minimum = code == 0 ? Long.MIN_VALUE : in.readSignedVarint();
+                long maximum = code == 0 ? Long.MAX_VALUE : Long.MAX_VALUE - in.readVarint();
+                handler.onChainLink(position, account, delta, amount, rank, code, minimum, maximum);
+            }
+            case CHAIN_END -> handler.onChainEnd(in.readVarint());
+            case PLACEMENT -> handler.onPlacement(in.readVarint(), position, in.readVarint());
+            case BALANCE ->
+                handler.onBalance(in.readVarint(), position, in.readByte(), in.readSignedVarint(), in.readVarint());
+            default -> throw new MalformedDataException("unknown result record kind=" + kind);
+        }
+    }
+
+    private ByteWriter writeHeader(int kind, long position) {
+        out.writeSignedVarint((position - lastPosition) << KIND_BITS | kind);
+        lastPosition = position;
+        return out;
+    }
+}
