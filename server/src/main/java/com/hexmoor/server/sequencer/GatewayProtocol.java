@@ -1,0 +1,44 @@
+package com.hexmoor.server.sequencer;
+
+/** The messages between a gateway and a sequencer. A gateway keeps a link to every sequencer. */
+final class GatewayProtocol {
+    static final int FIRST_TYPE = 20;
+
+    /** Gateway to sequencer, first on each link: long session. */
+    static final int HELLO = 20;
+
+    /**
+     * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
+     * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
+     * asks the gateway to resend.
+     */
+    static final int LEADER_STATE = 21;
+
+    /** Gateway to leader: varint first unplaced sequence number, then a chunk. */
+    static final int APPEND_CHUNK = 22;
+
+    /** Leader to gateway: items of varint sequence number, varint first position and varint time. */
+    static final int PLACEMENTS = 23;
+
+    /** Gateway to leader: varint request id. */
+    static final int READ_INDEX = 24;
+
+    /** Leader to gateway: varint request id, varint position. It also answers every lower request id. */
+    static final int READ_POSITION = 25;
+
+    /** Leader to gateway: a {@link TokenTable}. */
+    static final int TOKEN_TABLE = 26;
+
+    /** Gateway to leader: varint request id, then a {@link TokenCommand}. */
+    static final int TOKEN_COMMAND = 27;
+
+    /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id. */
+    static final int TOKEN_COMMAND_DONE = 28;
+
+    /** The most chunks that a session has sent and not seen placed. A sequencer keeps as many placements. */
+    static final int MAX_CHUNKS_IN_FLIGHT = 512;
+
+    static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
+
+    private GatewayProtocol() {}
+}

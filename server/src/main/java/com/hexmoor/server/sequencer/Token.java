@@ -1,0 +1,39 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+
+/**
+ * An access token without its secret.
+ *
+ * @param id assigned from 1 in order of creation
+ * @param hash the hex SHA-256 of the secret
+ * @param principalNumber the number that stands for principal in records
+ */
+public record Token(
+        long id, String hash, String principal, long principalNumber, Role role, Scope scope, boolean revoked) {
+    /** What a token may do; each role includes the ones before it. */
+    public enum Role {
+        READ,
+        TRANSFER,
+        ADMIN
+    }
+
+    void encode(ByteWriter out) {
+        out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
+        out.writeString(role.name());
+        scope.encode(out);
+        out.writeBoolean(revoked);
+    }
+
+    static Token decode(ByteReader in) {
+        return new Token(
+                in.readVarint(),
+                in.readString(),
+                in.readString(),
+                in.readVarint(),
+                Role.valueOf(in.readString()),
+                Scope.decode(in),
+                in.readBoolean());
+    }
+}

@@ -1,0 +1,57 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A change of the token table. Commands are idempotent, so a gateway resends them after a failover. */
+sealed interface TokenCommand {
+    TokenTable applyTo(TokenTable table);
+
+    /** Returns the token that this command names in table. */
+    @Nullable Token findToken(TokenTable table);
+
+    void encode(ByteWriter out);
+
+    static TokenCommand decode(ByteReader in) {
+        boolean isCreation = in.readBoolean();
+        return isCreation
+                ? new Create(in.readString(), in.readString(), Token.Role.valueOf(in.readString()), Scope.decode(in))
+                : new Revoke(in.readVarint());
+    }
+
+    record Create(String hash, String principal, Token.Role role, Scope scope) implements TokenCommand {
+        @Override
+        public TokenTable applyTo(TokenTable table) {
+            return table.addToken(hash, principal, role, scope);
+        }
+
+        @Override
+        public @Nullable Token findToken(TokenTable table) {
+            return table.findByHash(hash);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeBoolean(true).writeString(hash).writeString(principal).writeString(role.name());
+            scope.encode(out);
+        }
+    }
+
+    record Revoke(long id) implements TokenCommand {
+        @Override
+        public TokenTable applyTo(TokenTable table) {
+            return table.revokeToken(id);
+        }
+
+        @Override
+        public @Nullable Token findToken(TokenTable table) {
+            return table.findById(id);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeBoolean(false).writeVarint(id);
+        }
+    }
+}
