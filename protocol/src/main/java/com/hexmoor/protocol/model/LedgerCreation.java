@@ -1,0 +1,4 @@
+package com.hexmoor.protocol.model;
+
+/** Creates a ledger. Only the sequencer issues it. */
+public record LedgerCreation(String ledger) implements LedgerOperation {}

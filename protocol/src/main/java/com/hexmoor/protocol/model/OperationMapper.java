@@ -1,0 +1,141 @@
+package com.hexmoor.protocol.model;
+
+import com.hexmoor.protocol.codec.Operation;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts between the immutable value types and the reusable {@link Operation} of the binary encoding. */
+public final class OperationMapper {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    private OperationMapper() {}
+
+    /**
+     * Fills target from source. It checks only what the encoding cannot represent; the gateway checks the rest.
+     *
+     * @throws HexmoorException with invalid_transfer or unknown_ledger
+     */
+    public static void fillOperation(LedgerOperation source, LedgerCodes ledgers, Operation target) {
+        if (source instanceof Transfer transfer) {
+            fillTransfer(transfer, ledgers, target);
+        } else if (source instanceof AccountOpening opening) {
+            target.type = Operation.OPEN_ACCOUNT;
+            target.ledger = ledgers.getIndex(opening.ledger());
+            target.account = opening.account();
+            target.openingBalance = opening.openingBalance();
+            target.overdraftLimit = opening.overdraftLimit();
+            target.state = opening.state().getNumber();
+        } else if (source instanceof AccountUpdate update) {
+            fillUpdate(update, ledgers, target);
+        } else {
+            throw createInvalid("a client cannot create a ledger");
+        }
+    }
+
+    public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
+        return switch (source.type) {
+            case Operation.TRANSFER -> createTransfer(source, ledgers);
+            case Operation.OPEN_ACCOUNT -> new AccountOpening(
+                    ledgers.getCode(source.ledger),
+                    source.account,
+                    source.openingBalance,
+                    source.overdraftLimit,
+                    AccountState.fromNumber(source.state));
+            case Operation.UPDATE_ACCOUNT -> new AccountUpdate(
+                    new TransferId(source.idHigh, source.idLow),
+                    ledgers.getCode(source.ledger),
+                    source.account,
+                    source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
+                    source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
+            case Operation.CREATE_LEDGER -> new LedgerCreation(getText(source));
+            default -> throw new IllegalArgumentException("unknown operation type=" + source.type);
+        };
+    }
+
+    private static void fillTransfer(Transfer transfer, LedgerCodes ledgers, Operation target) {
+        checkCount("legs", transfer.legs().size(), Operation.MAX_LEGS, "elements");
+        checkCount("conditions", transfer.conditions().size(), Operation.MAX_CONDITIONS, "elements");
+        target.resetTransfer(transfer.id().high(), transfer.id().low());
+        for (Leg leg : transfer.legs()) {
+            target.addLeg(ledgers.getIndex(leg.ledger()), leg.account(), leg.amount());
+        }
+        for (Condition condition : transfer.conditions()) {
+            int ledger = ledgers.getIndex(condition.ledger());
+            target.addCondition(ledger, condition.account(), condition.minBalance(), condition.maxBalance());
+        }
+        if (transfer.expiresAt() != null) {
+            target.expiresAtMicros = convertToMicros(transfer.expiresAt());
+        }
+        if (transfer.reference() != null) {
+            byte[] text = transfer.reference().getBytes(StandardCharsets.UTF_8);
+            checkCount("reference", text.length, Operation.MAX_REFERENCE_BYTES, "bytes of UTF-8");
+            System.arraycopy(text, 0, target.text, 0, text.length);
+            target.textLength = text.length;
+            if (!getText(target).equals(transfer.reference())) {
+                throw createInvalid("reference contains an unpaired surrogate");
+            }
+        }
+    }
+
+    private static void fillUpdate(AccountUpdate update, LedgerCodes ledgers, Operation target) {
+        Long overdraftLimit = update.overdraftLimit();
+        if (overdraftLimit != null && overdraftLimit < 0) {
+            throw createInvalid("overdraft_limit=" + overdraftLimit + " is negative");
+        }
+        target.resetTransfer(update.id().high(), update.id().low());
+        target.type = Operation.UPDATE_ACCOUNT;
+        target.ledger = ledgers.getIndex(update.ledger());
+        target.account = update.account();
+        target.overdraftLimit = overdraftLimit == null ? Operation.UNCHANGED : overdraftLimit;
+        target.state = update.state() == null ? Operation.UNCHANGED : update.state().getNumber();
+    }
+
+    private static Transfer createTransfer(Operation source, LedgerCodes ledgers) {
+        List<Leg> legs = new ArrayList<>(source.legCount);
+        for (int index = 0; index < source.legCount; index++) {
+            legs.add(new Leg(ledgers.getCode(source.legLedgers[index]), source.legAccounts[index], source.legAmounts[index]));
+        }
+        List<Condition> conditions = new ArrayList<>(source.conditionCount);
+        for (int index = 0; index < source.conditionCount; index++) {
+            conditions.add(new Condition(
+                    ledgers.getCode(source.conditionLedgers[index]),
+                    source.conditionAccounts[index],
+                    source.conditionMinimums[index],
+                    source.conditionMaximums[index]));
+        }
+        return new Transfer(
+                new TransferId(source.idHigh, source.idLow),
+                legs,
+                conditions,
+                source.textLength == Operation.NO_REFERENCE ? null : getText(source),
+                source.expiresAtMicros == Operation.NO_EXPIRY
+                        ? null
+                        : Instant.EPOCH.plus(source.expiresAtMicros, ChronoUnit.MICROS));
+    }
+
+    /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */
+    private static long convertToMicros(Instant time) {
+        try {
+            return Math.addExact(Math.multiplyExact(time.getEpochSecond(), MICROS_PER_SECOND), (time.getNano() + 999) / 1000);
+        } catch (ArithmeticException e) {
+            throw createInvalid("expires_at=" + time + " is out of range");
+        }
+    }
+
+    private static String getText(Operation source) {
+        return new String(source.text, 0, source.textLength, StandardCharsets.UTF_8);
+    }
+
+    private static void checkCount(String field, int count, int maximum, String unit) {
+        if (count > maximum) {
+            throw createInvalid(field + " has " + count + " " + unit + "; the maximum is " + maximum);
+        }
+    }
+
+    private static HexmoorException createInvalid(String message) {
+        return new HexmoorException(ResultCode.INVALID_TRANSFER, message);
+    }
+}

@@ -1,0 +1,44 @@
+package com.hexmoor.protocol.model;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An atomic movement of money. The legs on each ledger must sum to zero.
+ *
+ * @param reference at most 140 bytes of UTF-8
+ * @param expiresAt the transfer is rejected if its batch's time is at or after this; kept to the microsecond
+ */
+public record Transfer(
+        TransferId id, List<Leg> legs, List<Condition> conditions, @Nullable String reference, @Nullable Instant expiresAt)
+        implements LedgerOperation {
+    public Transfer {
+        legs = List.copyOf(legs);
+        conditions = List.copyOf(conditions);
+    }
+
+    public static Transfer of(TransferId id, Leg... legs) {
+        return new Transfer(id, List.of(legs), List.of(), null, null);
+    }
+
+    /** Creates a transfer of a positive amount between two accounts of one ledger. */
+    public static Transfer of(TransferId id, String ledger, long debitAccount, long creditAccount, long amount) {
+        if (amount <= 0) {
+            throw new IllegalArgumentException("amount=" + amount + " is not positive");
+        }
+        return of(id, new Leg(ledger, debitAccount, -amount), new Leg(ledger, creditAccount, amount));
+    }
+
+    public Transfer withConditions(Condition... newConditions) {
+        return new Transfer(id, legs, List.of(newConditions), reference, expiresAt);
+    }
+
+    public Transfer withReference(String newReference) {
+        return new Transfer(id, legs, conditions, newReference, expiresAt);
+    }
+
+    public Transfer withExpiry(Instant newExpiresAt) {
+        return new Transfer(id, legs, conditions, reference, newExpiresAt);
+    }
+}
