@@ -1,0 +1,17 @@
+package com.hexmoor.protocol.frame;
+
+/** The stated limits of the binary protocol. */
+public final class FrameLimits {
+    /** The largest frame that a client may send, without its length prefix. */
+    public static final int MAX_CLIENT_FRAME_BYTES = 4 << 20;
+
+    /** The most operations in a submission, accounts in a balance read, or items in a page. */
+    public static final int MAX_ITEMS = 10_000;
+
+    /** A longer timeout is shortened to this. */
+    public static final int MAX_TIMEOUT_MILLIS = 600_000;
+
+    public static final int MAX_SCOPE_RANGES = 1024;
+
+    private FrameLimits() {}
+}

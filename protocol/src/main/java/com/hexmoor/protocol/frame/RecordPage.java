@@ -1,0 +1,149 @@
+package com.hexmoor.protocol.frame;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+
+/**
+ * Records of the published order, kept encoded so that a page costs no object per record.
+ *
+ * <pre>
+ * page:   varint record count, varint byte count, records
+ * record: varint position delta, signed varint time delta, varint outcome, [varint original position, if a duplicate],
+ *         varint payload length, payload: varint principal, operation
+ * </pre>
+ */
+public final class RecordPage {
+    private final int recordCount;
+    private final byte[] bytes;
+
+    private RecordPage(int recordCount, byte[] bytes) {
+        this.recordCount = recordCount;
+        this.bytes = bytes;
+    }
+
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns a cursor that stands before the first record. */
+    public Cursor openCursor() {
+        return new Cursor(bytes);
+    }
+
+    public void encode(ByteWriter out) {
+        out.writeVarint(recordCount).writeSizedBytes(bytes);
+    }
+
+    public static RecordPage decode(ByteReader in) {
+        return new RecordPage(in.readCount(), in.readSizedBytes());
+    }
+
+    /** Collects records in ascending position order. */
+    public static final class Builder {
+        private final ByteWriter out = new ByteWriter();
+        private int recordCount;
+        private long lastPosition;
+        private long lastTimeMillis;
+
+        /** Adds a record whose payload is a varint principal and an operation. */
+        public void addRecord(
+                long position, long timeMillis, int outcome, long originalPosition, byte[] payload, int offset, int length) {
+            out.writeVarint(position - lastPosition).writeSignedVarint(timeMillis - lastTimeMillis);
+            out.writeVarint(outcome);
+            if (Outcome.isDuplicate(outcome)) {
+                out.writeVarint(originalPosition);
+            }
+            out.writeVarint(length).writeBytes(payload, offset, length);
+            lastPosition = position;
+            lastTimeMillis = timeMillis;
+            recordCount++;
+        }
+
+        /** Copies the record at which cursor stands. */
+        public void addRecord(Cursor cursor) {
+            addRecord(
+                    cursor.position,
+                    cursor.timeMillis,
+                    cursor.outcome,
+                    cursor.originalPosition,
+                    cursor.in.getArray(),
+                    cursor.payloadOffset,
+                    cursor.payloadLength);
+        }
+
+        public int getRecordCount() {
+            return recordCount;
+        }
+
+        public int getByteCount() {
+            return out.getLength();
+        }
+
+        public RecordPage buildPage() {
+            return new RecordPage(recordCount, out.toByteArray());
+        }
+    }
+
+    /** Iterates over a page. The getters describe the record of the last successful {@link #readNext}. */
+    public static final class Cursor {
+        private final ByteReader in;
+        private final ByteReader payload = new ByteReader();
+        private long position;
+        private long timeMillis;
+        private int outcome;
+        private long originalPosition;
+        private int payloadOffset;
+        private int payloadLength;
+
+        private Cursor(byte[] bytes) {
+            in = new ByteReader(bytes);
+        }
+
+        /** Moves to the next record, or returns false at the end. */
+        public boolean readNext() {
+            if (!in.hasRemaining()) {
+                return false;
+            }
+            position += in.readVarint();
+            timeMillis += in.readSignedVarint();
+            outcome = in.readVarintAsInt();
+            originalPosition = Outcome.isDuplicate(outcome) ? in.readVarint() : 0;
+            payloadLength = in.readCount();
+            payloadOffset = in.skip(payloadLength);
+            return true;
+        }
+
+        public long getPosition() {
+            return position;
+        }
+
+        public long getTimeMillis() {
+            return timeMillis;
+        }
+
+        public int getOutcome() {
+            return outcome;
+        }
+
+        /** Returns 0 unless the record is a duplicate. */
+        public long getOriginalPosition() {
+            return originalPosition;
+        }
+
+        public int getPrincipal() {
+            return wrapPayload().readVarintAsInt();
+        }
+
+        public void decodeOperation(Operation into) {
+            wrapPayload().readVarint();
+            OperationCodec.decode(payload, into);
+        }
+
+        private ByteReader wrapPayload() {
+            return payload.wrap(in.getArray(), payloadOffset, payloadLength);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+package com.hexmoor.protocol.frame;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+
+/** The body of a {@link ReplyFrame}: a kind byte, then the fields in order. */
+public sealed interface Reply {
+    /** The state of an {@link Account} that does not exist. The other states are those of an operation. */
+    int STATE_NOT_FOUND = 3;
+
+    void encode(ByteWriter out);
+
+    static Reply decode(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case Failure.KIND -> Failure.decodeBody(in);
+            case Position.KIND -> new Position(in.readVarint());
+            case Balances.KIND -> new Balances(in.readVarint(), Lists.decode(in, () -> Account.decode(in)));
+            case Records.KIND -> new Records(in.readVarint(), Lists.decode(in, in::readString), RecordPage.decode(in));
+            case Statement.KIND -> new Statement(
+                    in.readVarint(), Lists.decode(in, () -> Entry.decode(in)), in.readString());
+            case Accounts.KIND -> new Accounts(
+                    in.readVarint(), Lists.decode(in, () -> Account.decode(in)), in.readSignedVarint());
+            case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
+            case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
+            case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
+            case Tokens.KIND -> new Tokens(Lists.decode(in, () -> TokenInfo.decode(in)));
+            default -> throw new MalformedDataException("unknown reply kind=" + kind);
+        };
+    }
+
+    /** A request's error, or in a GOODBYE frame the reason for closing the connection. */
+    record Failure(ErrorCode code, String message) implements Reply {
+        private static final int KIND = 0;
+
+        @Override
+        public void encode(ByteWriter out) {
+            encodeBody(out.writeByte(KIND));
+        }
+
+        public void encodeBody(ByteWriter out) {
+            out.writeByte(code.ordinal()).writeString(message);
+        }
+
+        public static Failure decodeBody(ByteReader in) {
+            return new Failure(ErrorCode.decode(in), in.readString());
+        }
+    }
+
+    /** A position of the log. */
+    record Position(long position) implements Reply {
+        private static final int KIND = 1;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+        }
+    }
+
+    /** The requested accounts, in the request's order. */
+    record Balances(long position, List<Account> accounts) implements Reply {
+        private static final int KIND = 2;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+            Lists.encode(accounts, out, account -> account.encode(out));
+        }
+    }
+
+    /**
+     * Operations with their outcomes.
+     *
+     * @param position the position that the read reflects; for the published order, the end of the log as last seen
+     * @param principals names by principal number; a name that the page does not use may be empty
+     */
+    record Records(long position, List<String> principals, RecordPage page) implements Reply {
+        private static final int KIND = 3;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+            Lists.encode(principals, out, out::writeString);
+            page.encode(out);
+        }
+    }
+
+    /** A page of an account's entries. nextCursor is empty after the last page; an earlier page may have no entries. */
+    record Statement(long position, List<Entry> entries, String nextCursor) implements Reply {
+        private static final int KIND = 4;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+            Lists.encode(entries, out, entry -> entry.encode(out));
+            out.writeString(nextCursor);
+        }
+    }
+
+    /** A page of accounts in number order. nextAccount is the next page's firstAccount, or -1 after the last page. */
+    record Accounts(long position, List<Account> accounts, long nextAccount) implements Reply {
+        private static final int KIND = 5;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+            Lists.encode(accounts, out, account -> account.encode(out));
+            out.writeSignedVarint(nextAccount);
+        }
+    }
+
+    /** The requested ledgers' totals, in ledger order. */
+    record Totals(long position, List<LedgerTotal> ledgers) implements Reply {
+        private static final int KIND = 6;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+            Lists.encode(ledgers, out, total -> total.encode(out));
+        }
+    }
+
+    /** The cluster's nodes. */
+    record Nodes(List<NodeInfo> nodes) implements Reply {
+        private static final int KIND = 7;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(nodes, out.writeByte(KIND), node -> node.encode(out));
+        }
+    }
+
+    /** A new token. Only its hash is stored, so secret cannot be read again. */
+    record CreatedToken(TokenInfo token, String secret) implements Reply {
+        private static final int KIND = 8;
+
+        @Override
+        public void encode(ByteWriter out) {
+            token.encode(out.writeByte(KIND));
+            out.writeString(secret);
+        }
+
+        @Override
+        public String toString() {
+            return "CreatedToken[token=" + token + "]";
+        }
+    }
+
+    /** Tokens, without their secrets. */
+    record Tokens(List<TokenInfo> tokens) implements Reply {
+        private static final int KIND = 9;
+
+        @Override
+        public void encode(ByteWriter out) {
+            Lists.encode(tokens, out.writeByte(KIND), token -> token.encode(out));
+        }
+    }
+
+    /** An account's values at the reply's position. */
+    record Account(long number, long balance, long overdraftLimit, int state) {
+        void encode(ByteWriter out) {
+            out.writeVarint(number).writeSignedVarint(balance).writeVarint(overdraftLimit).writeByte(state);
+        }
+
+        static Account decode(ByteReader in) {
+            return new Account(in.readVarint(), in.readSignedVarint(), in.readVarint(), in.readByte());
+        }
+    }
+
+    /** A committed transfer's net amount on one account. */
+    record Entry(
+            long position,
+            long timeMillis,
+            long idHigh,
+            long idLow,
+            Optional<String> reference,
+            long amount,
+            long balanceAfter) {
+        void encode(ByteWriter out) {
+            out.writeVarint(position).writeVarint(timeMillis).writeLong(idHigh).writeLong(idLow);
+            out.writeBoolean(reference.isPresent());
+            reference.ifPresent(out::writeString);
+            out.writeSignedVarint(amount).writeSignedVarint(balanceAfter);
+        }
+
+        static Entry decode(ByteReader in) {
+            return new Entry(
+                    in.readVarint(),
+                    in.readVarint(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
+                    in.readSignedVarint(),
+                    in.readSignedVarint());
+        }
+    }
+
+    /** total is the sum of a ledger's balances, and issued the sum of its opening balances. */
+    record LedgerTotal(int ledger, long accountCount, BigInteger total, BigInteger issued) {
+        void encode(ByteWriter out) {
+            out.writeVarint(ledger).writeVarint(accountCount);
+            out.writeSizedBytes(total.toByteArray()).writeSizedBytes(issued.toByteArray());
+        }
+
+        static LedgerTotal decode(ByteReader in) {
+            return new LedgerTotal(in.readVarintAsInt(), in.readVarint(), decodeSum(in), decodeSum(in));
+        }
+
+        private static BigInteger decodeSum(ByteReader in) {
+            byte[] bytes = in.readSizedBytes();
+            if (bytes.length == 0) {
+                throw new MalformedDataException("sum has length=0");
+            }
+            return new BigInteger(bytes);
+        }
+    }
+
+    /** A node; role is in lower case, and ledgers lists its replicas. */
+    record NodeInfo(String id, String role, int zone, String host, int httpPort, List<Integer> ledgers) {
+        void encode(ByteWriter out) {
+            out.writeString(id).writeString(role).writeVarint(zone).writeString(host).writeVarint(httpPort);
+            Lists.encode(ledgers, out, ledger -> out.writeVarint(ledger));
+        }
+
+        static NodeInfo decode(ByteReader in) {
+            return new NodeInfo(
+                    in.readString(),
+                    in.readString(),
+                    in.readVarintAsInt(),
+                    in.readString(),
+                    in.readVarintAsInt(),
+                    Lists.decode(in, in::readVarintAsInt));
+        }
+    }
+
+    /** A token; an empty scope means unscoped. */
+    record TokenInfo(String id, String principal, TokenRole role, List<ScopeRange> scope) {
+        void encode(ByteWriter out) {
+            out.writeString(id).writeString(principal).writeByte(role.ordinal());
+            ScopeRange.encodeList(scope, out);
+        }
+
+        static TokenInfo decode(ByteReader in) {
+            return new TokenInfo(in.readString(), in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
+        }
+    }
+}

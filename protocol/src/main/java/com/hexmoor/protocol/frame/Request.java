@@ -1,0 +1,192 @@
+package com.hexmoor.protocol.frame;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import java.util.List;
+
+/**
+ * The body of a {@link RequestFrame}: a kind byte, then the fields in order. Any request may get a {@link
+ * Reply.Failure}.
+ */
+public sealed interface Request {
+    /** As a position or minPosition: the sequencer's confirmed commit position, which makes the read linearizable. */
+    long LATEST = -1;
+
+    /** As a ledger in {@link ReadTotals}. */
+    int ALL_LEDGERS = -1;
+
+    void encode(ByteWriter out);
+
+    static Request decode(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case ReadPosition.KIND -> new ReadPosition();
+            case ReadBalances.KIND -> new ReadBalances(
+                    in.readSignedVarint(),
+                    Lists.decode(in, FrameLimits.MAX_ITEMS, () -> new AccountKey(in.readVarintAsInt(), in.readVarint())));
+            case LookupTransfer.KIND -> new LookupTransfer(
+                    in.readSignedVarint(), in.readVarintAsInt(), in.readLong(), in.readLong(), in.readString());
+            case ReadStatement.KIND -> new ReadStatement(
+                    in.readSignedVarint(),
+                    in.readVarintAsInt(),
+                    in.readVarint(),
+                    in.readSignedVarint(),
+                    in.readSignedVarint(),
+                    in.readString(),
+                    in.readVarintAsInt());
+            case ListAccounts.KIND -> new ListAccounts(
+                    in.readSignedVarint(), in.readVarintAsInt(), in.readVarint(), in.readVarintAsInt(), in.readString());
+            case ReadTotals.KIND -> new ReadTotals(in.readSignedVarint(), (int) in.readSignedVarint(), in.readString());
+            case ReadLog.KIND -> new ReadLog(in.readVarint(), in.readVarintAsInt());
+            case ListNodes.KIND -> new ListNodes();
+            case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
+            case ListTokens.KIND -> new ListTokens();
+            case RevokeToken.KIND -> new RevokeToken(in.readString());
+            default -> throw new MalformedDataException("unknown request kind=" + kind);
+        };
+    }
+
+    /** An account. */
+    record AccountKey(int ledger, long account) {}
+
+    /** Gets a {@link Reply.Position}: the sequencer's confirmed commit position. */
+    record ReadPosition() implements Request {
+        private static final int KIND = 1;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND);
+        }
+    }
+
+    /** Gets {@link Reply.Balances} at one position, at least minPosition. */
+    record ReadBalances(long minPosition, List<AccountKey> accounts) implements Request {
+        private static final int KIND = 2;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(minPosition);
+            Lists.encode(accounts, out, key -> out.writeVarint(key.ledger()).writeVarint(key.account()));
+        }
+    }
+
+    /**
+     * Gets {@link Reply.Records} with the one transfer or update that claimed the id, or NOT_FOUND.
+     *
+     * @param principal empty for the token's own; only an admin may name another
+     */
+    record LookupTransfer(long minPosition, int ledger, long idHigh, long idLow, String principal) implements Request {
+        private static final int KIND = 3;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(minPosition).writeVarint(ledger);
+            out.writeLong(idHigh).writeLong(idLow).writeString(principal);
+        }
+    }
+
+    /**
+     * Gets a {@link Reply.Statement}, oldest entry first, or NOT_FOUND.
+     *
+     * @param fromTimeMillis inclusive; 0 for no bound
+     * @param toTimeMillis exclusive; Long.MAX_VALUE for no bound
+     * @param cursor empty for the first page, and then the previous page's nextCursor
+     */
+    record ReadStatement(
+            long minPosition, int ledger, long account, long fromTimeMillis, long toTimeMillis, String cursor, int limit)
+            implements Request {
+        private static final int KIND = 4;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(minPosition).writeVarint(ledger).writeVarint(account);
+            out.writeSignedVarint(fromTimeMillis).writeSignedVarint(toTimeMillis);
+            out.writeString(cursor).writeVarint(limit);
+        }
+    }
+
+    /**
+     * Gets {@link Reply.Accounts}: the accounts in the token's scope from firstAccount on, at exactly position.
+     *
+     * @param nodeId the node whose replica must answer, or empty for any
+     */
+    record ListAccounts(long position, int ledger, long firstAccount, int limit, String nodeId) implements Request {
+        private static final int KIND = 5;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(position).writeVarint(ledger).writeVarint(firstAccount);
+            out.writeVarint(limit).writeString(nodeId);
+        }
+    }
+
+    /**
+     * Gets {@link Reply.Totals} at exactly position.
+     *
+     * @param ledger a ledger or {@link #ALL_LEDGERS}
+     * @param nodeId the node whose replica must answer, or empty for any
+     */
+    record ReadTotals(long position, int ledger, String nodeId) implements Request {
+        private static final int KIND = 6;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(position).writeSignedVarint(ledger).writeString(nodeId);
+        }
+    }
+
+    /**
+     * Gets {@link Reply.Records} with consecutive positions from fromPosition (0 means 1) on. A page may be shorter
+     * than limit; it is empty only if fromPosition is past the end of the log.
+     */
+    record ReadLog(long fromPosition, int limit) implements Request {
+        private static final int KIND = 7;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(fromPosition).writeVarint(limit);
+        }
+    }
+
+    /** Gets {@link Reply.Nodes}. It needs an unscoped token. */
+    record ListNodes() implements Request {
+        private static final int KIND = 8;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND);
+        }
+    }
+
+    /** Gets {@link Reply.CreatedToken}. Token administration needs an unscoped admin token. */
+    record CreateToken(String principal, TokenRole role, List<ScopeRange> scope) implements Request {
+        private static final int KIND = 9;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeString(principal).writeByte(role.ordinal());
+            ScopeRange.encodeList(scope, out);
+        }
+    }
+
+    /** Gets {@link Reply.Tokens} with every token that is not revoked. */
+    record ListTokens() implements Request {
+        private static final int KIND = 10;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND);
+        }
+    }
+
+    /** Gets {@link Reply.Tokens} with the token that was revoked, or NOT_FOUND. */
+    record RevokeToken(String tokenId) implements Request {
+        private static final int KIND = 11;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeString(tokenId);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package com.hexmoor.protocol.frame;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+
+/**
+ * Encodes a submission of transfers, account openings and account updates.
+ *
+ * <pre>
+ * frame: SUBMIT, varint first operation number, varint timeout in milliseconds, items
+ * item:  varint length, operation
+ * </pre>
+ *
+ * The items have consecutive operation numbers, which the client chooses below 2^60 and {@link ResultFrame} repeats.
+ * Each item gets exactly one result while the connection lasts.
+ */
+public final class SubmitFrame {
+    public static final long MAX_OPERATION_NUMBER = 1L << 60;
+
+    private SubmitFrame() {}
+
+    public static void writeHeader(ByteWriter out, long firstOperationNumber, int timeoutMillis) {
+        out.writeByte(FrameType.SUBMIT).writeVarint(firstOperationNumber).writeVarint(timeoutMillis);
+    }
+
+    /** Appends an operation that {@link OperationCodec} has encoded. */
+    public static void writeEncodedOperation(ByteWriter out, byte[] bytes, int offset, int length) {
+        out.writeVarint(length).writeBytes(bytes, offset, length);
+    }
+
+    public static void writeOperation(ByteWriter out, Operation operation) {
+        int prefixOffset = startItem(out);
+        OperationCodec.encode(operation, out);
+        finishItem(out, prefixOffset);
+    }
+
+    /** Reserves the length prefix of an item of fewer than 16,384 bytes, and returns the prefix's offset. */
+    public static int startItem(ByteWriter out) {
+        return out.reserve(1);
+    }
+
+    /** Stores the length of the bytes written since {@link #startItem} as a varint before them. */
+    public static void finishItem(ByteWriter out, int prefixOffset) {
+        int length = out.getLength() - prefixOffset - 1;
+        if (length < 0x80) {
+            out.getArray()[prefixOffset] = (byte) length;
+            return;
+        }
+        out.reserve(1);
+        byte[] bytes = out.getArray();
+        System.arraycopy(bytes, prefixOffset + 1, bytes, prefixOffset + 2, length);
+        bytes[prefixOffset] = (byte) (length | 0x80);
+        bytes[prefixOffset + 1] = (byte) (length >>> 7);
+    }
+}
