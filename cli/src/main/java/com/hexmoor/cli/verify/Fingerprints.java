@@ -1,0 +1,51 @@
+package com.hexmoor.cli.verify;
+
+import com.hexmoor.protocol.codec.Operation;
+
+/** 64-bit fingerprints. They detect accidental differences and are not collision resistant against an adversary. */
+public final class Fingerprints {
+    private Fingerprints() {}
+
+    /** The SplitMix64 step: a bijection in which every input bit affects every output bit. */
+    public static long mixBits(long value) {
+        long bits = value + 0x9E3779B97F4A7C15L;
+        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+        return bits ^ (bits >>> 31);
+    }
+
+    /** Returns the fingerprint of a sequence, given that of its prefix and its next value. */
+    public static long appendValue(long fingerprint, long value) {
+        return mixBits(fingerprint ^ value);
+    }
+
+    /** Returns the fingerprint of every value that makes two operations the same or different. */
+    public static long hashContent(Operation operation) {
+        long hash = appendValue(appendValue(mixBits(operation.type), operation.idHigh), operation.idLow);
+        if (operation.type == Operation.TRANSFER) {
+            return hashTransfer(hash, operation);
+        }
+        if (operation.type == Operation.OPEN_ACCOUNT) {
+            // An open has no id, so whatever the id fields hold is ignored.
+            hash = appendValue(mixBits(operation.type), operation.openingBalance);
+        }
+        hash = appendValue(appendValue(hash, operation.ledger), operation.account);
+        return appendValue(appendValue(hash, operation.overdraftLimit), operation.state);
+    }
+
+    private static long hashTransfer(long idHash, Operation transfer) {
+        long hash = appendValue(idHash, (long) transfer.textLength << 16 | transfer.conditionCount << 8 | transfer.legCount);
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            hash = appendValue(hash, transfer.legLedgers[leg]);
+            hash = appendValue(appendValue(hash, transfer.legAccounts[leg]), transfer.legAmounts[leg]);
+        }
+        for (int index = 0; index < transfer.conditionCount; index++) {
+            hash = appendValue(appendValue(hash, transfer.conditionLedgers[index]), transfer.conditionAccounts[index]);
+            hash = appendValue(appendValue(hash, transfer.conditionMinimums[index]), transfer.conditionMaximums[index]);
+        }
+        for (int index = 0; index < transfer.textLength; index++) {
+            hash = appendValue(hash, transfer.text[index]);
+        }
+        return appendValue(hash, transfer.expiresAtMicros);
+    }
+}

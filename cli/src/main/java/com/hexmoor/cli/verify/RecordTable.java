@@ -1,0 +1,88 @@
+package com.hexmoor.cli.verify;
+
+import java.util.function.IntConsumer;
+
+/**
+ * A linear-probing hash table of fixed-width records of longs. Field 0 is the key, which must not be 0. A record is
+ * named by its offset, which is valid until the next insert.
+ */
+final class RecordTable {
+    static final int NOT_FOUND = -1;
+
+    private final int fieldCount;
+    private int capacity = 4;
+    private int size;
+    private long[] fields;
+
+    RecordTable(int fieldCount) {
+        this.fieldCount = fieldCount;
+        this.fields = new long[capacity * fieldCount];
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    int findRecord(long key) {
+        int record = probeForKey(key);
+        return fields[record] == key ? record : NOT_FOUND;
+    }
+
+    /** Adds a record whose other fields are 0. The key must be absent. */
+    int insertRecord(long key) {
+        if (++size * 5L > capacity * 4L) {
+            growTable();
+        }
+        int record = probeForKey(key);
+        fields[record] = key;
+        return record;
+    }
+
+    long getField(int record, int field) {
+        return fields[record + field];
+    }
+
+    void setField(int record, int field, long value) {
+        fields[record + field] = value;
+    }
+
+    /** Loads the memory where a probe for key starts, and returns an arbitrary value. */
+    long prefetchRecord(long key) {
+        int record = getHomeRecord(key);
+        return fields[record] + fields[Math.min(record + 8, fields.length - 1)];
+    }
+
+    void forEachRecord(IntConsumer action) {
+        for (int record = 0; record < fields.length; record += fieldCount) {
+            if (fields[record] != 0) {
+                action.accept(record);
+            }
+        }
+    }
+
+    private int probeForKey(long key) {
+        int record = getHomeRecord(key);
+        while (fields[record] != key && fields[record] != 0) {
+            record += fieldCount;
+            if (record == fields.length) {
+                record = 0;
+            }
+        }
+        return record;
+    }
+
+    private int getHomeRecord(long key) {
+        return (int) Math.unsignedMultiplyHigh(Fingerprints.mixBits(key), capacity) * fieldCount;
+    }
+
+    private void growTable() {
+        long[] oldFields = fields;
+        capacity += capacity / 2;
+        fields = new long[Math.multiplyExact(capacity, fieldCount)];
+        for (int record = 0; record < oldFields.length; record += fieldCount) {
+            if (oldFields[record] != 0) {
+                System.arraycopy(oldFields, record, fields, probeForKey(oldFields[record]), fieldCount);
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package com.hexmoor.cli.verify;
+
+import com.hexmoor.cli.verify.ClaimTable.Claim;
+import com.hexmoor.cli.verify.SerialLedger.Account;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The reference semantics: applies operations one at a time. It shares no execution code with the engine, so that a
+ * defect in either shows as a disagreement. Operations must have passed the gateway's validation. One thread executes;
+ * any number may read the ledgers while nothing executes.
+ */
+public final class SerialExecutor {
+    /** The original position of an operation that is not a duplicate. */
+    public static final long NO_POSITION = 0;
+
+    private final List<SerialLedger> ledgers = new ArrayList<>();
+    private final ClaimTable claims = new ClaimTable();
+    private final NavigableMap<Long, Long> timeByFirstPosition = new TreeMap<>();
+    private long lastPosition;
+    private long lastTimeMillis = Long.MIN_VALUE;
+    private long originalPosition;
+
+    /** Applies operation and returns its {@link Outcome}. Positions must increase from call to call. */
+    public int execute(Operation operation, long principal, long position, long timeMillis) {
+        advanceTo(position, timeMillis);
+        operation.collectParticipants();
+        return switch (operation.type) {
+            case Operation.CREATE_LEDGER -> Outcome.COMMITTED;
+            case Operation.OPEN_ACCOUNT -> openAccount(operation);
+            case Operation.TRANSFER, Operation.UPDATE_ACCOUNT -> executeWithId(operation, principal);
+            default -> throw new IllegalArgumentException("unknown operation type=" + operation.type);
+        };
+    }
+
+    /** Returns the position of the operation that the last one repeated, or NO_POSITION. */
+    public long getOriginalPosition() {
+        return originalPosition;
+    }
+
+    public long getLastPosition() {
+        return lastPosition;
+    }
+
+    /** Returns the time of the executed operation at position. */
+    public long getTimeMillis(long position) {
+        return timeByFirstPosition.floorEntry(position).getValue();
+    }
+
+    /** Returns the ledger with this index; it is empty if no account was opened on it. */
+    public SerialLedger getLedger(int ledger) {
+        while (ledgers.size() <= ledger) {
+            ledgers.add(new SerialLedger());
+        }
+        return ledgers.get(ledger);
+    }
+
+    /**
+     * Loads the memory that executing operation will need, so that the cache misses of several operations overlap. It
+     * changes no result. The caller must consume the returned value, or the compiler removes the loads.
+     */
+    public long prefetch(Operation operation, long principal) {
+        if (operation.type != Operation.TRANSFER) {
+            return getLedger(operation.ledger).prefetchAccount(operation.account)
+                    + claims.prefetchClaim(operation.ledger, ClaimTable.ACCOUNT_OWNER, 0, operation.account);
+        }
+        long sum = 0;
+        for (int index = 0; index < operation.participantCount; index++) {
+            sum += claims.prefetchClaim(operation.participants[index], principal, operation.idHigh, operation.idLow);
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            sum += getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg]);
+        }
+        return sum;
+    }
+
+    private void advanceTo(long position, long timeMillis) {
+        if (position <= lastPosition) {
+            throw new IllegalArgumentException("position=" + position + " is not after lastPosition=" + lastPosition);
+        }
+        if (timeMillis != lastTimeMillis) {
+            timeByFirstPosition.put(position, timeMillis);
+        }
+        lastPosition = position;
+        lastTimeMillis = timeMillis;
+        originalPosition = NO_POSITION;
+    }
+
+    private int openAccount(Operation open) {
+        long content = Fingerprints.hashContent(open);
+        Claim claim = claims.findClaim(open.ledger, ClaimTable.ACCOUNT_OWNER, 0, open.account);
+        if (claim != null) {
+            return claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
+        }
+        getLedger(open.ledger).openAccount(open.account, open.openingBalance, open.overdraftLimit, open.state);
+        claims.addClaimIfAbsent(
+                open.ledger, ClaimTable.ACCOUNT_OWNER, 0, open.account, content, lastPosition, Outcome.COMMITTED);
+        return Outcome.COMMITTED;
+    }
+
+    private int executeWithId(Operation operation, long principal) {
+        long content = Fingerprints.hashContent(operation);
+        int outcome = checkId(operation, principal, content);
+        if (outcome == Outcome.UNDECIDED) {
+            outcome = operation.type == Operation.TRANSFER ? executeTransfer(operation) : updateAccount(operation);
+        }
+        for (int index = 0; index < operation.participantCount; index++) {
+            int ledger = operation.participants[index];
+            claims.addClaimIfAbsent(ledger, principal, operation.idHigh, operation.idLow, content, lastPosition, outcome);
+        }
+        return outcome;
+    }
+
+    /** Returns UNDECIDED if no participating ledger has seen the id. */
+    private int checkId(Operation operation, long principal, long content) {
+        Claim original = null;
+        for (int index = 0; index < operation.participantCount; index++) {
+            Claim claim = claims.findClaim(operation.participants[index], principal, operation.idHigh, operation.idLow);
+            if (claim != null) {
+                if (claim.content() != content) {
+                    return Outcome.ID_CONFLICT;
+                }
+                original = claim;
+            }
+        }
+        return original == null ? Outcome.UNDECIDED : repeatOutcome(original);
+    }
+
+    private int repeatOutcome(Claim original) {
+        originalPosition = original.position();
+        return Outcome.markDuplicate(original.outcome());
+    }
+
+    private int executeTransfer(Operation transfer) {
+        if (lastTimeMillis * 1000 >= transfer.expiresAtMicros) {
+            return Outcome.EXPIRED;
+        }
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            // Later legs on the same account repeat the check of the first, so the first is the one reported.
+            int code = checkLeg(transfer, leg);
+            if (code != Outcome.COMMITTED) {
+                return Outcome.encodeLegFailure(code, leg);
+            }
+        }
+        for (int condition = 0; condition < transfer.conditionCount; condition++) {
+            int code = checkCondition(transfer, condition);
+            if (code != Outcome.COMMITTED) {
+                return Outcome.encodeConditionFailure(code, condition);
+            }
+        }
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            getLedger(transfer.legLedgers[leg]).addToBalance(transfer.legAccounts[leg], transfer.legAmounts[leg]);
+        }
+        return Outcome.COMMITTED;
+    }
+
+    private int checkLeg(Operation transfer, int leg) {
+        Account account = getLedger(transfer.legLedgers[leg]).findAccount(transfer.legAccounts[leg]);
+        if (account == null) {
+            return Outcome.ACCOUNT_NOT_FOUND;
+        }
+        if (account.state() == Operation.STATE_CLOSED) {
+            return Outcome.ACCOUNT_CLOSED;
+        }
+        long netAmount = sumLegs(transfer, transfer.legLedgers[leg], transfer.legAccounts[leg]);
+        if (netAmount < 0 && account.state() == Operation.STATE_FROZEN) {
+            return Outcome.ACCOUNT_FROZEN;
+        }
+        // Both comparisons are arranged so that no intermediate value overflows.
+        if (netAmount < 0 && account.balance() < -netAmount - account.overdraftLimit()) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        if (netAmount > 0 && account.balance() > Long.MAX_VALUE - netAmount) {
+            return Outcome.BALANCE_OVERFLOW;
+        }
+        return Outcome.COMMITTED;
+    }
+
+    private static long sumLegs(Operation transfer, int ledger, long account) {
+        long sum = 0;
+        for (int leg = 0; leg < transfer.legCount; leg++) {
+            if (transfer.legLedgers[leg] == ledger && transfer.legAccounts[leg] == account) {
+                sum += transfer.legAmounts[leg];
+            }
+        }
+        return sum;
+    }
+
+    private int checkCondition(Operation transfer, int condition) {
+        Account account =
+                getLedger(transfer.conditionLedgers[condition]).findAccount(transfer.conditionAccounts[condition]);
+        if (account == null) {
+            return Outcome.ACCOUNT_NOT_FOUND;
+        }
+        boolean isMet = account.balance() >= transfer.conditionMinimums[condition]
+                && account.balance() <= transfer.conditionMaximums[condition];
+        return isMet ? Outcome.COMMITTED : Outcome.CONDITION_FAILED;
+    }
+
+    private int updateAccount(Operation update) {
+        SerialLedger ledger = getLedger(update.ledger);
+        Account account = ledger.findAccount(update.account);
+        if (account == null) {
+            return Outcome.ACCOUNT_NOT_FOUND;
+        }
+        if (account.state() == Operation.STATE_CLOSED) {
+            return Outcome.ACCOUNT_CLOSED;
+        }
+        if (update.state == Operation.STATE_CLOSED && account.balance() != 0) {
+            return Outcome.BALANCE_NOT_ZERO;
+        }
+        ledger.setTerms(
+                update.account,
+                update.overdraftLimit == Operation.UNCHANGED ? account.overdraftLimit() : update.overdraftLimit,
+                update.state == Operation.UNCHANGED ? account.state() : update.state);
+        return Outcome.COMMITTED;
+    }
+}

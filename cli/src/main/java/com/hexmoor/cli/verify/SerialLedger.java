@@ -1,0 +1,77 @@
+package com.hexmoor.cli.verify;
+
+import java.math.BigInteger;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts of one ledger in a {@link SerialExecutor}. */
+public final class SerialLedger {
+    /** An account's current values; state is one of Operation's STATE constants. */
+    public record Account(long balance, long overdraftLimit, int state) {}
+
+    private static final int KEY = 0;
+    private static final int BALANCE = 1;
+    private static final int OVERDRAFT_LIMIT = 2;
+    private static final int STATE = 3;
+
+    private final RecordTable accounts = new RecordTable(4);
+    private BigInteger issued = BigInteger.ZERO;
+
+    public @Nullable Account findAccount(long number) {
+        int record = accounts.findRecord(toKey(number));
+        if (record == RecordTable.NOT_FOUND) {
+            return null;
+        }
+        return new Account(
+                accounts.getField(record, BALANCE),
+                accounts.getField(record, OVERDRAFT_LIMIT),
+                (int) accounts.getField(record, STATE));
+    }
+
+    public int getAccountCount() {
+        return accounts.getSize();
+    }
+
+    /** Returns the sum of the opening balances. */
+    public BigInteger getIssued() {
+        return issued;
+    }
+
+    /** Returns the sum of the balances. */
+    public BigInteger computeTotal() {
+        BigInteger[] total = {BigInteger.ZERO};
+        accounts.forEachRecord(record -> total[0] = total[0].add(BigInteger.valueOf(accounts.getField(record, BALANCE))));
+        return total[0];
+    }
+
+    /** Passes every account number to action, in no particular order. */
+    public void forEachAccountNumber(LongConsumer action) {
+        accounts.forEachRecord(record -> action.accept(accounts.getField(record, KEY) & Long.MAX_VALUE));
+    }
+
+    void openAccount(long number, long openingBalance, long overdraftLimit, int state) {
+        accounts.setField(accounts.insertRecord(toKey(number)), BALANCE, openingBalance);
+        setTerms(number, overdraftLimit, state);
+        issued = issued.add(BigInteger.valueOf(openingBalance));
+    }
+
+    void setTerms(long number, long overdraftLimit, int state) {
+        int record = accounts.findRecord(toKey(number));
+        accounts.setField(record, OVERDRAFT_LIMIT, overdraftLimit);
+        accounts.setField(record, STATE, state);
+    }
+
+    /** Adds with wraparound: only the sum of a transfer's legs on an account is known to fit in 64 bits. */
+    void addToBalance(long number, long amount) {
+        int record = accounts.findRecord(toKey(number));
+        accounts.setField(record, BALANCE, accounts.getField(record, BALANCE) + amount);
+    }
+
+    long prefetchAccount(long number) {
+        return accounts.prefetchRecord(toKey(number));
+    }
+
+    private static long toKey(long number) {
+        return number | Long.MIN_VALUE;
+    }
+}
