@@ -1,0 +1,55 @@
+package com.hexmoor.server.simulation;
+
+import com.hexmoor.server.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A machine for every node of a configuration, on one simulated clock and network. No machine runs until the test
+ * starts it, with a production node or a scripted one. The seed determines the whole run.
+ */
+public final class SimulatedCluster {
+    private final ClusterConfig config;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final List<SimulatedMachine> machines;
+    private final List<LogEvent> logEvents = new ArrayList<>();
+
+    public SimulatedCluster(long seed, ClusterConfig config) {
+        this.config = config;
+        scheduler = new Scheduler(seed);
+        network = new SimulatedNetwork(this, scheduler, config.nodes().size());
+        machines = config.nodes().stream()
+                .map(node -> new SimulatedMachine(this, node))
+                .toList();
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public SimulatedMachine getMachine(int nodeIndex) {
+        return machines.get(nodeIndex);
+    }
+
+    public List<SimulatedMachine> getMachines() {
+        return machines;
+    }
+
+    /** Returns what every node has logged, in order. */
+    public List<LogEvent> getLogEvents() {
+        return logEvents;
+    }
+
+    void addLogEvent(LogEvent event) {
+        logEvents.add(event);
+    }
+}

@@ -1,0 +1,274 @@
+package com.hexmoor.server.simulation;
+
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory disk that gives only the guarantees of {@link Disk}, and injects storage faults. */
+public final class SimulatedDisk implements Disk {
+    /** The start of the message of every I/O error that a test has injected. */
+    public static final String INJECTED_ERROR = "injected I/O error: ";
+
+    /** Unwinds a process at the disk operation chosen by {@link #crashAfterOperations}. */
+    public static final class InjectedCrash extends Error {
+        private static final long serialVersionUID = 1;
+
+        InjectedCrash() {
+            super("injected crash", null, false, false);
+        }
+    }
+
+    /** A creation, deletion or atomic rename. */
+    private record DirectoryChange(
+            String directory,
+            @Nullable String removedPath,
+            @Nullable String addedPath,
+            SimulatedFile file) {
+        void applyTo(Map<String, SimulatedFile> paths) {
+            if (removedPath != null) {
+                paths.remove(removedPath);
+            }
+            if (addedPath != null) {
+                paths.put(addedPath, file);
+            }
+        }
+    }
+
+    private final RandomGenerator random;
+    private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
+    private final TreeMap<String, SimulatedFile> durableFiles = new TreeMap<>();
+    private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+    private long capacityBytes = 1L << 40;
+    private int operationsUntilCrash = -1;
+    private boolean failsNextSync;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        SimulatedFile file = files.get(path);
+        if (file == null) {
+            file = new SimulatedFile();
+            changeDirectory(new DirectoryChange(getDirectory(path), null, path, file));
+        }
+        return new Handle(file);
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return files.containsKey(path) || listPaths().stream().anyMatch(other -> other.startsWith(path + "/"));
+    }
+
+    @Override
+    public List<String> list(String directory) {
+        return files.keySet().stream()
+                .filter(path -> getDirectory(path).equals(normalizeDirectory(directory)))
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .toList();
+    }
+
+    @Override
+    public void rename(String source, String target) {
+        changeDirectory(new DirectoryChange(getDirectory(source), source, target, getFile(source)));
+    }
+
+    @Override
+    public void delete(String path) {
+        if (files.containsKey(path)) {
+            changeDirectory(new DirectoryChange(getDirectory(path), path, null, getFile(path)));
+        }
+    }
+
+    @Override
+    public void syncDirectory(String directory) {
+        countOperation();
+        String name = normalizeDirectory(directory);
+        unsyncedChanges.stream()
+                .filter(change -> change.directory.equals(name))
+                .forEach(change -> change.applyTo(durableFiles));
+        unsyncedChanges.removeIf(change -> change.directory.equals(name));
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    public long getUsedBytes() {
+        long usedBytes = 0;
+        for (SimulatedFile file : files.values()) {
+            usedBytes += file.getSize();
+        }
+        return usedBytes;
+    }
+
+    /** Returns the sorted paths of all files. */
+    public List<String> listPaths() {
+        return List.copyOf(files.keySet());
+    }
+
+    /** Makes writes fail once they would grow the files beyond capacityBytes. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Makes the next file sync fail. As on Linux, the failed sync discards some of the unsynced writes. */
+    public void failNextSync() {
+        failsNextSync = true;
+    }
+
+    /** Lets operationCount more modifications or syncs succeed, and throws {@link InjectedCrash} at the next one. */
+    public void crashAfterOperations(int operationCount) {
+        operationsUntilCrash = operationCount;
+    }
+
+    /** Cancels a pending {@link #failNextSync} or {@link #crashAfterOperations}. */
+    public void cancelPendingFaults() {
+        failsNextSync = false;
+        operationsUntilCrash = -1;
+    }
+
+    /** Loses a random part of everything unsynced, from all of it to nearly none. */
+    public void losePower() {
+        losePower(random.nextInt(3) == 0 ? 0 : random.nextDouble());
+    }
+
+    /** Keeps each unsynced sector and directory operation with survivalProbability. */
+    public void losePower(double survivalProbability) {
+        for (DirectoryChange change : unsyncedChanges) {
+            if (random.nextDouble() < survivalProbability) {
+                change.applyTo(durableFiles);
+            }
+        }
+        unsyncedChanges.clear();
+        files.clear();
+        files.putAll(durableFiles);
+        files.values().forEach(file -> file.losePower(random, survivalProbability));
+    }
+
+    public void flipBit(String path, int fileOffset, int bitIndex) {
+        getFile(path).flipBit(fileOffset, bitIndex);
+    }
+
+    public int getSize(String path) {
+        return getFile(path).getSize();
+    }
+
+    /** Returns an independent disk in the same state, to bring back later as an old disk. */
+    public SimulatedDisk copy() {
+        var copy = new SimulatedDisk(random);
+        var copiedFiles = new IdentityHashMap<SimulatedFile, SimulatedFile>();
+        files.forEach((path, file) -> copy.files.put(path, copiedFiles.computeIfAbsent(file, SimulatedFile::copy)));
+        durableFiles.forEach(
+                (path, file) -> copy.durableFiles.put(path, copiedFiles.computeIfAbsent(file, SimulatedFile::copy)));
+        for (DirectoryChange change : unsyncedChanges) {
+            SimulatedFile file = copiedFiles.computeIfAbsent(change.file, SimulatedFile::copy);
+            copy.unsyncedChanges.add(new DirectoryChange(change.directory, change.removedPath, change.addedPath, file));
+        }
+        return copy;
+    }
+
+    private SimulatedFile getFile(String path) {
+        SimulatedFile file = files.get(path);
+        if (file == null) {
+            throw new UncheckedIOException(new NoSuchFileException(path));
+        }
+        return file;
+    }
+
+    private void changeDirectory(DirectoryChange change) {
+        countOperation();
+        change.applyTo(files);
+        unsyncedChanges.add(change);
+    }
+
+    private void countOperation() {
+        if (operationsUntilCrash >= 0 && operationsUntilCrash-- == 0) {
+            throw new InjectedCrash();
+        }
+    }
+
+    private static String getDirectory(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+    }
+
+    private static String normalizeDirectory(String directory) {
+        return directory.equals(".") ? "" : directory;
+    }
+
+    private static UncheckedIOException createInjectedError(String reason) {
+        return new UncheckedIOException(new IOException(INJECTED_ERROR + reason));
+    }
+
+    private final class Handle implements DiskFile {
+        private final SimulatedFile file;
+        private boolean closed;
+
+        Handle(SimulatedFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long getSize() {
+            return getOpenFile().getSize();
+        }
+
+        @Override
+        public int read(long fileOffset, byte[] target, int offset, int length) {
+            return getOpenFile().read(fileOffset, target, offset, length);
+        }
+
+        @Override
+        public void write(long fileOffset, byte[] source, int offset, int length) {
+            countOperation();
+            long growthBytes = fileOffset + length - getOpenFile().getSize();
+            long excessBytes = growthBytes > 0 ? growthBytes - getFreeBytes() : 0;
+            if (excessBytes > 0) {
+                file.write(fileOffset, source, offset, (int) (length - excessBytes));
+                throw createInjectedError("No space left on device");
+            }
+            file.write(fileOffset, source, offset, length);
+        }
+
+        @Override
+        public void truncate(long size) {
+            countOperation();
+            getOpenFile().truncate(size);
+        }
+
+        @Override
+        public void sync() {
+            countOperation();
+            if (failsNextSync) {
+                failsNextSync = false;
+                getOpenFile().losePower(random, random.nextDouble());
+                throw createInjectedError("fsync failed");
+            }
+            getOpenFile().sync();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private SimulatedFile getOpenFile() {
+            if (closed) {
+                throw new UncheckedIOException(new ClosedChannelException());
+            }
+            return file;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package com.hexmoor.server.simulation;
+
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The disk, clock and speed of one node's machine, and the process that currently runs on it. */
+public final class SimulatedMachine {
+    private static final int MAX_WORKER_COUNT = 8;
+
+    private final SimulatedCluster cluster;
+    private final NodeConfig config;
+    private SimulatedDisk disk;
+    private @Nullable SimulatedProcess process;
+    private Consumer<Throwable> failureHandler = this::reportFailure;
+    private int workerCount;
+    private long memoryBytes = 4 << 20;
+    private long taskDelayNanos = 300 * Scheduler.MICROSECOND;
+    private long clockOffsetMillis;
+
+    SimulatedMachine(SimulatedCluster cluster, NodeConfig config) {
+        this.cluster = cluster;
+        this.config = config;
+        disk = new SimulatedDisk(cluster.getScheduler().getRandom());
+    }
+
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Replaces the disk, for the next process. */
+    public void setDisk(SimulatedDisk disk) {
+        this.disk = disk;
+    }
+
+    /** Returns the process, paused or not, or null while none is running. */
+    public @Nullable SimulatedProcess getProcess() {
+        return process;
+    }
+
+    public SimulatedProcess getRunningProcess() {
+        return Objects.requireNonNull(process, () -> "node " + config.id() + " is not running");
+    }
+
+    /** Returns true while the process is running and not paused. */
+    public boolean isActive() {
+        return process != null && process.isActive();
+    }
+
+    /** Starts a process whose node is created by nodeFactory. */
+    public void start(Function<NodeRuntime, ? extends Node> nodeFactory) {
+        if (process != null) {
+            throw new IllegalStateException("node " + config.id() + " is already running");
+        }
+        int drawnWorkerCount = cluster.getScheduler().getRandom().nextInt(1, MAX_WORKER_COUNT + 1);
+        process = new SimulatedProcess(cluster, this, workerCount == 0 ? drawnWorkerCount : workerCount);
+        trace("start");
+        process.start(nodeFactory);
+    }
+
+    /** Kills the process, as SIGKILL does: its links are reset, and unsynced writes stay in the page cache. */
+    public void crash() {
+        trace("crash");
+        stopProcess(true);
+    }
+
+    /** Kills the process without notice to its peers, and loses a random part of the unsynced writes. */
+    public void losePower() {
+        trace("power loss");
+        stopProcess(false);
+        disk.losePower();
+    }
+
+    /** Starts a graceful stop, as SIGTERM does. */
+    public void shutDown() {
+        trace("shutdown");
+        SimulatedProcess stopping = getRunningProcess();
+        stopping.execute(() -> stopping.getNode().shutDown(() -> cluster.getScheduler()
+                .schedule(0, () -> stopping.dispatch(this::crash))));
+    }
+
+    public void pause() {
+        trace("pause");
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    public void resume() {
+        trace("resume");
+        if (process != null) {
+            process.resume();
+        }
+    }
+
+    /** Sets what runs after an exception has stopped the process. By default, the test fails. */
+    public void setFailureHandler(Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+    }
+
+    /** Fixes the worker count of later processes. By default each draws its own, from 1 to 8. */
+    public void setWorkerCount(int workerCount) {
+        this.workerCount = workerCount;
+    }
+
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    public void setMemoryBytes(long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+    }
+
+    public long getTaskDelayNanos() {
+        return taskDelayNanos;
+    }
+
+    /** Sets the mean delay of a background task, which stands for the disk's latency. */
+    public void setTaskDelayNanos(long taskDelayNanos) {
+        this.taskDelayNanos = taskDelayNanos;
+    }
+
+    public long getClockOffsetMillis() {
+        return clockOffsetMillis;
+    }
+
+    public void setClockOffsetMillis(long clockOffsetMillis) {
+        this.clockOffsetMillis = clockOffsetMillis;
+    }
+
+    void stopOnFailure(Throwable failure) {
+        trace("stopped by " + failure);
+        stopProcess(true);
+        failureHandler.accept(failure);
+    }
+
+    private void reportFailure(Throwable failure) {
+        if (!(failure instanceof SimulatedDisk.InjectedCrash)) {
+            throw new AssertionError("node " + config.id() + " stopped: " + failure, failure);
+        }
+    }
+
+    private void stopProcess(boolean notifiesPeers) {
+        if (process != null) {
+            process.kill();
+            cluster.getNetwork().disconnect(process, notifiesPeers);
+            process = null;
+        }
+    }
+
+    private void trace(String action) {
+        cluster.getScheduler().trace(() -> "machine " + config.id() + " " + action);
+    }
+}

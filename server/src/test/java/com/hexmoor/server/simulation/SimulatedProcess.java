@@ -1,0 +1,267 @@
+package com.hexmoor.server.simulation;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node, from its start until it stops. Every thread of the real process is a sequence of events. */
+public final class SimulatedProcess implements NodeRuntime, LinkOwner {
+    private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final long MAX_BURST_NANOS = 50 * Scheduler.MICROSECOND;
+    private static final long MAX_TIMER_NANOS = 3600 * Scheduler.SECOND;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedMachine machine;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final WorkerPool workers;
+    private final Disk disk;
+    private final long nanoTimeOffset;
+    private final Map<String, DoubleSupplier> metrics = new TreeMap<>();
+    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private @Nullable Node node;
+    private boolean alive = true;
+    private boolean paused;
+    private boolean workRequested;
+    private long timerNanos = Long.MAX_VALUE;
+    private long workCallCount;
+
+    SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine, int workerCount) {
+        this.cluster = cluster;
+        this.machine = machine;
+        scheduler = cluster.getScheduler();
+        random = scheduler.getRandom().split();
+        workers = new SimulatedWorkerPool(workerCount, random);
+        disk = machine.getDisk();
+        nanoTimeOffset = random.nextLong(1, 1000 * Scheduler.SECOND) - scheduler.getNowNanos();
+    }
+
+    @Override
+    public ClusterConfig getCluster() {
+        return cluster.getConfig();
+    }
+
+    @Override
+    public NodeConfig getSelf() {
+        return machine.getConfig();
+    }
+
+    @Override
+    public long getNanoTime() {
+        return scheduler.getNowNanos() + nanoTimeOffset;
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return getTrueEpochMillis(scheduler) + machine.getClockOffsetMillis();
+    }
+
+    /** Returns the wall-clock time of a machine whose clock has never jumped. */
+    public static long getTrueEpochMillis(Scheduler scheduler) {
+        return START_EPOCH_MILLIS + scheduler.getNowNanos() / Scheduler.MILLISECOND;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Link connect(int peer) {
+        return cluster.getNetwork().connect(this, peer);
+    }
+
+    @Override
+    public Disk getDisk() {
+        return disk;
+    }
+
+    @Override
+    public BackgroundQueue createBackgroundQueue(String name) {
+        return new DelayedQueue();
+    }
+
+    @Override
+    public WorkerPool getWorkers() {
+        return workers;
+    }
+
+    @Override
+    public long getMemoryBytes() {
+        return machine.getMemoryBytes();
+    }
+
+    @Override
+    public void log(System.Logger.Level level, String event, Object... fields) {
+        List<String> texts = Arrays.stream(fields).map(String::valueOf).toList();
+        scheduler.trace(() -> "log " + getSelf().id() + " " + level + " " + event + " " + texts);
+        cluster.addLogEvent(new LogEvent(scheduler.getNowNanos(), getAddress(), level, event, texts));
+    }
+
+    @Override
+    public void registerMetric(String name, String help, DoubleSupplier value, String... labels) {
+        metrics.put(name + Arrays.toString(labels), value);
+    }
+
+    /** Returns the current value of every metric, by its name followed by its labels in brackets. */
+    public Map<String, Double> readMetrics() {
+        var values = new TreeMap<String, Double>();
+        metrics.forEach((key, supplier) -> values.put(key, supplier.getAsDouble()));
+        return values;
+    }
+
+    /** Returns the sum of the metric over all its labels. */
+    public double sumMetric(String name) {
+        return metrics.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(name + "["))
+                .mapToDouble(entry -> entry.getValue().getAsDouble())
+                .sum();
+    }
+
+    public Node getNode() {
+        return Objects.requireNonNull(node, "the node's constructor has not returned");
+    }
+
+    public long getWorkCallCount() {
+        return workCallCount;
+    }
+
+    /** Runs action as the node thread would, and then {@link Node#doWork}. */
+    public void execute(Runnable action) {
+        dispatch(() -> {
+            action.run();
+            requestWork();
+        });
+    }
+
+    @Override
+    public int getAddress() {
+        return getSelf().index();
+    }
+
+    @Override
+    public boolean isActive() {
+        return alive && !paused;
+    }
+
+    @Override
+    public void dispatch(Runnable action) {
+        if (!alive) {
+            return;
+        }
+        if (paused) {
+            deferredActions.add(action);
+            return;
+        }
+        try {
+            action.run();
+        } catch (RuntimeException | SimulatedDisk.InjectedCrash failure) {
+            machine.stopOnFailure(failure);
+        }
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        try {
+            getNode().onMessage(link, message);
+        } catch (MalformedDataException exception) {
+            if (link.getPeer() != Link.CLIENT) {
+                throw exception;
+            }
+            link.close();
+        }
+        requestWork();
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        getNode().onClosed(link);
+        requestWork();
+    }
+
+    void start(Function<NodeRuntime, ? extends Node> nodeFactory) {
+        execute(() -> node = nodeFactory.apply(this));
+    }
+
+    void kill() {
+        alive = false;
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        // Timers that expired in the pause may fire before or after the messages that arrived in it.
+        boolean interleavesWork = random.nextBoolean();
+        while (isActive() && !deferredActions.isEmpty()) {
+            if (interleavesWork && random.nextInt(4) == 0) {
+                dispatch(this::runWork);
+            }
+            dispatch(deferredActions.removeFirst());
+        }
+    }
+
+    /** Schedules doWork at the end of the current burst of input. */
+    private void requestWork() {
+        if (!workRequested) {
+            workRequested = true;
+            scheduler.schedule(random.nextLong(MAX_BURST_NANOS), () -> dispatch(this::runWork));
+        }
+    }
+
+    private void runWork() {
+        workRequested = false;
+        workCallCount++;
+        long nowNanos = getNanoTime();
+        long delayNanos = Math.max(getNode().doWork(nowNanos), nowNanos) - nowNanos;
+        long deadlineNanos = scheduler.getNowNanos() + Math.clamp(delayNanos, 1, MAX_TIMER_NANOS);
+        armTimer(deadlineNanos);
+    }
+
+    private void armTimer(long deadlineNanos) {
+        if (deadlineNanos == timerNanos) {
+            return;
+        }
+        timerNanos = deadlineNanos;
+        scheduler.schedule(deadlineNanos - scheduler.getNowNanos(), () -> {
+            if (timerNanos == deadlineNanos) {
+                requestWork();
+            }
+        });
+    }
+
+    /** A task runs after a random delay, and its completion after another; both keep their order. */
+    private final class DelayedQueue implements BackgroundQueue {
+        private long lastTaskNanos;
+        private long lastCompletionNanos;
+
+        @Override
+        public void execute(Runnable task, Runnable onCompleted) {
+            long nowNanos = scheduler.getNowNanos();
+            lastTaskNanos = Math.max(lastTaskNanos, nowNanos + scheduler.drawDelay(machine.getTaskDelayNanos()));
+            lastCompletionNanos =
+                    Math.max(lastCompletionNanos, lastTaskNanos + scheduler.drawDelay(machine.getTaskDelayNanos() / 4));
+            scheduler.schedule(lastTaskNanos - nowNanos, () -> dispatch(task));
+            scheduler.schedule(lastCompletionNanos - nowNanos, () -> SimulatedProcess.this.execute(onCompleted));
+        }
+    }
+}
