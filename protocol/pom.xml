@@ -1,10 +1,22 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>com.hexmoor</groupId><artifactId>hexmoor</artifactId><version>1.0.0</version></parent>
+  <parent>
+    <groupId>com.hexmoor</groupId>
+    <artifactId>hexmoor</artifactId>
+    <version>1.0.0</version>
+  </parent>
   <artifactId>hexmoor-protocol</artifactId>
-  <properties><maven.compiler.release>17</maven.compiler.release></properties>
-  <dependencies>
+  <description>Value types, result codes and wire codecs.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

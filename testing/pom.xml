@@ -1,10 +1,25 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>com.hexmoor</groupId><artifactId>hexmoor</artifactId><version>1.0.0</version></parent>
+  <parent>
+    <groupId>com.hexmoor</groupId>
+    <artifactId>hexmoor</artifactId>
+    <version>1.0.0</version>
+  </parent>
   <artifactId>hexmoor-testing</artifactId>
-  <properties><maven.compiler.release>25</maven.compiler.release></properties>
+  <description>The deterministic simulator, fault tests and architecture rules.</description>
+
   <dependencies>
-    <dependency><groupId>com.hexmoor</groupId><artifactId>hexmoor-cli</artifactId><version>${project.version}</version></dependency>
+    <dependency>
+      <groupId>com.hexmoor</groupId>
+      <artifactId>hexmoor-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,60 @@
+# Functions shared by the scripts in this directory. The caller sets `root` to the directory above it.
+
+fail() {
+    echo "hexmoor: $*" >&2
+    exit 1
+}
+
+# Exports JAVA_HOME as the first Java installation of version 25 or later.
+export_java_home() {
+    local candidate line java_on_path=""
+    if command -v java >/dev/null; then
+        java_on_path=$(readlink -f "$(command -v java)")
+    fi
+    for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" /usr/lib/jvm/* /opt/java/* /opt/jdk* \
+        /Library/Java/JavaVirtualMachines/*/Contents/Home "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+        [[ -x $candidate/bin/java && -r $candidate/release ]] || continue
+        while IFS= read -r line; do
+            if [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]] && ((BASH_REMATCH[1] >= 25)); then
+                export JAVA_HOME=$candidate
+                return
+            fi
+        done <"$candidate/release"
+    done
+    fail "found no JDK 25 or later; install one or set JAVA_HOME"
+}
+
+run_maven() {
+    command -v mvn >/dev/null || fail "building needs Maven 3.8 or later, and mvn is not on PATH"
+    (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn -B -ntp "$@")
+}
+
+# Sets `library_directory` to the jars of the current sources, and builds them if necessary. A build is named by the
+# hash of its sources and never changes, so a rebuild cannot replace the jars of a running node.
+find_or_build_libraries() {
+    if [[ ! -f $root/pom.xml ]]; then
+        library_directory=$root/lib
+        return
+    fi
+    local builds=$root/target/builds source_hash
+    source_hash=$(cd "$root" && find pom.xml {protocol,client,server,cli}/{pom.xml,src/main} -type f -print0 2>/dev/null |
+        LC_ALL=C sort -z | xargs -0 cksum | cksum) || true
+    library_directory=$builds/${source_hash// /-}
+    [[ -d $library_directory ]] && return
+    mkdir -p "$builds"
+    (
+        if command -v flock >/dev/null; then flock 9; fi
+        [[ -d $library_directory ]] && exit
+        echo "hexmoor: building" >&2
+        rm -rf "$root/cli/target/launcher/dependency" "$builds/staging"
+        if ! run_maven -q -pl cli -am -Dmaven.test.skip -Dhexmoor.buildDirectory=target/launcher package \
+            </dev/null >"$builds/build.log" 2>&1; then
+            head -n 20 "$builds/build.log" >&2
+            fail "the build failed; see $builds/build.log"
+        fi
+        mkdir "$builds/staging"
+        cp "$root"/cli/target/launcher/{dependency/*.jar,hexmoor-cli-*.jar} "$builds/staging"
+        mv "$builds/staging" "$library_directory"
+        ls -dt "$builds"/*-* | tail -n +9 | while IFS= read -r old_build; do rm -rf "$old_build"; done
+    ) 9>"$builds/lock"
+}

@@ -1,0 +1,77 @@
+package com.hexmoor.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The hexmoor command. Any exception becomes one line on standard error and a non-zero exit code. */
+@Command(
+        name = "hexmoor",
+        description = "A deterministic, replicated multi-ledger transaction engine.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {})
+public final class Main {
+    @Option(
+            names = {"-d", "--directory"},
+            paramLabel = "DIRECTORY",
+            scope = ScopeType.INHERIT,
+            description = "The cluster directory (default: .hexmoor).")
+    Path directory = Path.of(".hexmoor");
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns the command, ready to execute; tests may redirect its output. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, _) -> {
+                    CommandLine command = exception.getCommandLine();
+                    String name = command.getCommandSpec().qualifiedName();
+                    printError(command, describe(exception) + " (see " + name + " --help)");
+                    return CommandLine.ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((exception, command, _) -> {
+                    if (System.getenv("HEXMOOR_DEBUG") != null) {
+                        exception.printStackTrace(command.getErr());
+                    }
+                    printError(command, describe(exception));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+    }
+
+    private static void printError(CommandLine command, String message) {
+        command.getErr().println("hexmoor: " + message.replaceAll("\\s*\\R\\s*", " "));
+        command.getErr().flush();
+    }
+
+    private static String describe(Throwable failure) {
+        boolean isWrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        if (isWrapper && failure.getCause() != null) {
+            return describe(failure.getCause());
+        }
+        return switch (failure) {
+            case NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> "access to " + denied.getFile() + " is denied";
+            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+        };
+    }
+}

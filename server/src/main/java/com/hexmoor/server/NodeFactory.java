@@ -1,0 +1,25 @@
+package com.hexmoor.server;
+
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+
+/** Creates the logic of a node, for production and for the simulator. */
+public final class NodeFactory {
+    private NodeFactory() {}
+
+    public static Node createNode(NodeRuntime runtime) {
+        return switch (runtime.getSelf().role()) {
+            case SEQUENCER -> failUnregistered("SequencerNode");
+
+            case RELAY -> failUnregistered("RelayNode");
+
+            case LEDGER, STANDBY -> failUnregistered("LedgerNode");
+
+            case GATEWAY -> failUnregistered("GatewayNode");
+        };
+    }
+
+    private static Node failUnregistered(String name) {
+        throw new UnsupportedOperationException(name + " is not registered");
+    }
+}
