@@ -1,0 +1,111 @@
+package com.hexmoor.server.storage;
+
+/**
+ * The accounts of one hash prefix in an {@link AccountTable}: a linear-probing table small enough to rebuild without a
+ * visible pause.
+ *
+ * <p>Slots follow the Fibonacci hash, which spaces consecutive numbers evenly, so that they almost never collide. Some
+ * strides cluster under it; a segment that measures long probes switches to a fully mixed hash until its next rebuild.
+ */
+final class AccountSegment {
+    static final int RECORD_LONGS = 4;
+    /** The complement of the account number, so that 0 marks an empty slot. */
+    static final int KEY = 0;
+
+    static final int BALANCE = 1;
+    static final int LIMIT = 2;
+    static final int METADATA = 3;
+
+    /** The placement of a segment that uses the mixed hash; any other placement is the segment's depth. */
+    static final int MIXED_PLACEMENT = -1;
+
+    private static final double MAX_LOAD = 0.85;
+    private static final int MAX_MEAN_DISPLACEMENT = 4;
+
+    /** The number of leading hash bits that all of this segment's accounts share. */
+    final int depth;
+
+    final int placement;
+    final long[] records;
+    private int accountCount;
+    private long totalDisplacement;
+
+    AccountSegment(int depth, boolean isMixed, int slotCount) {
+        this.depth = depth;
+        this.placement = isMixed ? MIXED_PLACEMENT : depth;
+        this.records = new long[slotCount * RECORD_LONGS];
+    }
+
+    static long computeFibonacciHash(long number) {
+        return number * 0x9E3779B97F4A7C15L;
+    }
+
+    static int getHomeOffset(long[] records, int placement, long number) {
+        long hash = placement == MIXED_PLACEMENT
+                ? AccountTable.hashAccount(number)
+                : computeFibonacciHash(number) << placement;
+        return (int) (((hash >>> 32) * records.length) >>> 32) & -RECORD_LONGS;
+    }
+
+    int getAccountCount() {
+        return accountCount;
+    }
+
+    int getSlotCount() {
+        return records.length / RECORD_LONGS;
+    }
+
+    boolean isFull() {
+        return accountCount + 1 > getSlotCount() * MAX_LOAD;
+    }
+
+    boolean isClustered() {
+        return placement != MIXED_PLACEMENT && totalDisplacement > MAX_MEAN_DISPLACEMENT * (accountCount + 16L);
+    }
+
+    /** Stores a record and returns its offset. */
+    int add(long key, long balance, long overdraftLimit, long metadata) {
+        int offset = getHomeOffset(records, placement, ~key);
+        while (records[offset] != 0) {
+            if (records[offset] == key) {
+                throw new IllegalStateException("account number=" + ~key + " already exists");
+            }
+            totalDisplacement++;
+            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
+        }
+        records[offset + KEY] = key;
+        records[offset + BALANCE] = balance;
+        records[offset + LIMIT] = overdraftLimit;
+        records[offset + METADATA] = metadata;
+        accountCount++;
+        return offset;
+    }
+
+    /** Returns the number of accounts whose hash has the given value under mask. */
+    int countAccounts(long mask, long value) {
+        int count = 0;
+        for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+            count += isSelected(records[offset], mask, value) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns a new segment of the accounts whose hash has the given value under mask. */
+    AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
+        var target = new AccountSegment(newDepth, isMixed, slotCount);
+        for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+            if (isSelected(records[offset], mask, value)) {
+                target.add(
+                        records[offset], records[offset + BALANCE], records[offset + LIMIT], records[offset + METADATA]);
+                if (target.isClustered()) {
+                    return copyAccounts(mask, value, newDepth, true, slotCount);
+                }
+            }
+        }
+        return target;
+    }
+
+    private static boolean isSelected(long key, long mask, long value) {
+        return key != 0 && (computeFibonacciHash(~key) & mask) == value;
+    }
+}

@@ -1,0 +1,359 @@
+package com.hexmoor.server.storage;
+
+import static com.hexmoor.server.storage.AccountSegment.BALANCE;
+import static com.hexmoor.server.storage.AccountSegment.KEY;
+import static com.hexmoor.server.storage.AccountSegment.LIMIT;
+import static com.hexmoor.server.storage.AccountSegment.METADATA;
+import static com.hexmoor.server.storage.AccountSegment.RECORD_LONGS;
+
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One worker's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
+ * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
+ *
+ * <p>A slot handle is a directory index in the high half and an array offset in the low half. It is valid until the
+ * next {@link #insert}.
+ */
+public final class AccountTable {
+    // A record's metadata is (epoch of the last write << 28 | state << 24 | queue).
+    private static final int STATE_SHIFT = 24;
+    private static final int EPOCH_SHIFT = 28;
+    private static final int QUEUE_MASK = (1 << STATE_SHIFT) - 1;
+    private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
+
+    private static final int MAX_DEPTH = 18;
+    private static final int MIN_SLOT_COUNT = 8;
+    private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
+    private static final int HASH_INDEX = 8;
+
+    private final int maxSegmentAccounts;
+    private final List<Snapshot> activeSnapshots = new ArrayList<>();
+    /** Holds the state hash at HASH_INDEX; the padding keeps workers' hashes in separate cache lines. */
+    private final long[] paddedHash = new long[2 * HASH_INDEX];
+
+    // The directory, as parallel arrays so that a lookup need not load the segment object.
+    private AccountSegment[] segments = new AccountSegment[1];
+    private long[][] segmentRecords = new long[1][];
+    private byte[] segmentPlacements = new byte[1];
+    private int directoryDepth;
+
+    private int accountCount;
+    private long epoch;
+    private long checkpointEpoch;
+
+    public AccountTable() {
+        this(5600);
+    }
+
+    /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
+    AccountTable(int maxSegmentAccounts) {
+        this.maxSegmentAccounts = maxSegmentAccounts;
+        installSegment(0, new AccountSegment(0, false, MIN_SLOT_COUNT));
+    }
+
+    /** Returns a well-mixed hash (the SplitMix64 finalizer). The table's placement does not depend on bits 0-15. */
+    public static long hashAccount(long number) {
+        long hash = (number ^ (number >>> 30)) * 0xBF58476D1CE4E5B9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+        return hash ^ (hash >>> 31);
+    }
+
+    /** Returns the account's slot handle, or -1. */
+    public long find(long number) {
+        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
+        long[] records = segmentRecords[index];
+        int offset = AccountSegment.getHomeOffset(records, segmentPlacements[index], number);
+        for (long key = records[offset]; key != 0; key = records[offset]) {
+            if (key == ~number) {
+                return (long) index << 32 | offset;
+            }
+            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
+        }
+        return -1;
+    }
+
+    /** Loads the account's home slot and the next one into the cache. The caller must consume the result. */
+    public long prefetch(long number) {
+        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
+        long[] records = segmentRecords[index];
+        int offset = AccountSegment.getHomeOffset(records, segmentPlacements[index], number);
+        return records[offset] + records[Math.min(offset + 2 * RECORD_LONGS, records.length) - 1];
+    }
+
+    /** Adds an account that must not exist, and returns its slot handle. */
+    public long insert(long number, long balance, long overdraftLimit, int state) {
+        if (number < 0) {
+            throw new IllegalArgumentException("account number=" + number + " is negative");
+        }
+        long metadata = epoch << EPOCH_SHIFT | encodeState(state);
+        long hash = AccountSegment.computeFibonacciHash(number);
+        AccountSegment segment = segments[getDirectoryIndex(hash)];
+        if (segment.isFull()) {
+            growSegment(hash, segment);
+        } else if (segment.isClustered()) {
+            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, true, segment.getSlotCount()));
+        }
+        int index = getDirectoryIndex(hash);
+        int offset = segments[index].add(~number, balance, overdraftLimit, metadata);
+        accountCount++;
+        paddedHash[HASH_INDEX] += hashRecord(segmentRecords[index], offset);
+        return (long) index << 32 | offset;
+    }
+
+    /** Inserts the account or overwrites it. This is the visitor for {@link CheckpointStore#load}. */
+    public void put(long number, long balance, long overdraftLimit, int state) {
+        long slot = find(number);
+        if (slot < 0) {
+            insert(number, balance, overdraftLimit, state);
+        } else {
+            setBalance(slot, balance);
+            setTerms(slot, overdraftLimit, state);
+        }
+    }
+
+    public long getBalance(long slot) {
+        return getRecords(slot)[(int) slot + BALANCE];
+    }
+
+    public long getOverdraftLimit(long slot) {
+        return getRecords(slot)[(int) slot + LIMIT];
+    }
+
+    public int getState(long slot) {
+        return decodeState(getRecords(slot)[(int) slot + METADATA]);
+    }
+
+    public void setBalance(long slot, long balance) {
+        long[] records = getRecords(slot);
+        int offset = (int) slot;
+        prepareWrite(records, offset);
+        paddedHash[HASH_INDEX] += (balance - records[offset + BALANCE]) * getBalanceWeight(records[offset + KEY]);
+        records[offset + BALANCE] = balance;
+    }
+
+    public void setTerms(long slot, long overdraftLimit, int state) {
+        long[] records = getRecords(slot);
+        int offset = (int) slot;
+        long stateBits = encodeState(state);
+        prepareWrite(records, offset);
+        long previousHash = hashRecord(records, offset);
+        records[offset + LIMIT] = overdraftLimit;
+        records[offset + METADATA] = (records[offset + METADATA] & ~encodeState(STATE_MASK)) | stateBits;
+        paddedHash[HASH_INDEX] += hashRecord(records, offset) - previousHash;
+    }
+
+    public int getQueue(long slot) {
+        return (int) getRecords(slot)[(int) slot + METADATA] & QUEUE_MASK;
+    }
+
+    /** Sets a transient 24-bit tag, which is neither hashed nor a modification. */
+    public void setQueue(long slot, int queue) {
+        if ((queue & ~QUEUE_MASK) != 0) {
+            throw new IllegalArgumentException("queue=" + queue + " exceeds 24 bits");
+        }
+        long[] records = getRecords(slot);
+        int offset = (int) slot + METADATA;
+        records[offset] = (records[offset] & ~(long) QUEUE_MASK) | queue;
+    }
+
+    public int getAccountCount() {
+        return accountCount;
+    }
+
+    /** Returns a sum over the accounts, so the hashes of several tables add up to the hash of their union. */
+    public long getHash() {
+        return paddedHash[HASH_INDEX];
+    }
+
+    /** Declares the current content checkpointed, so that the next increment omits what was just loaded. */
+    public void markCheckpointed() {
+        checkpointEpoch = ++epoch;
+    }
+
+    /**
+     * Starts to pass the accounts, as they are now, to visitor. A write visits the old record first, on the writing
+     * thread, and {@link Snapshot#advance} visits the others. The visitor must not modify this table.
+     *
+     * @param isCheckpoint whether later snapshots count their changes from this one
+     */
+    public Snapshot startSnapshot(
+            boolean onlyChangedSinceLastCheckpoint, boolean isCheckpoint, AccountVisitor visitor) {
+        var snapshot = new Snapshot(onlyChangedSinceLastCheckpoint ? checkpointEpoch : 0, ++epoch, visitor);
+        if (isCheckpoint) {
+            checkpointEpoch = epoch;
+        }
+        activeSnapshots.add(snapshot);
+        return snapshot;
+    }
+
+    /** A scan of the accounts as they were at its start. */
+    public final class Snapshot {
+        private final long firstVisitedEpoch;
+        private final long startEpoch;
+        private final AccountVisitor visitor;
+        private final long expectedHash = getHash();
+        private long recomputedHash;
+        /** Accounts whose hash prefix of MAX_DEPTH bits is below this have been scanned. Splits keep it aligned. */
+        private int nextPrefix;
+
+        private Snapshot(long firstVisitedEpoch, long startEpoch, AccountVisitor visitor) {
+            this.firstVisitedEpoch = firstVisitedEpoch;
+            this.startEpoch = startEpoch;
+            this.visitor = visitor;
+        }
+
+        /**
+         * Scans whole segments (of about 8,000 slots at most) until slotBudget is used up, and returns true when the
+         * snapshot is complete.
+         *
+         * @throws CorruptDataException if the records do not match the state hash at the start
+         */
+        public boolean advance(int slotBudget) {
+            for (long remaining = slotBudget; remaining > 0 && !isComplete(); ) {
+                AccountSegment segment = segments[nextPrefix >>> (MAX_DEPTH - directoryDepth)];
+                scanRecords(segment.records);
+                nextPrefix += 1 << (MAX_DEPTH - segment.depth);
+                remaining -= segment.getSlotCount();
+            }
+            if (isComplete() && activeSnapshots.remove(this) && recomputedHash != expectedHash) {
+                throw new CorruptDataException(
+                        "accounts have hash=%016x, expected=%016x".formatted(recomputedHash, expectedHash));
+            }
+            return isComplete();
+        }
+
+        /** Ends the snapshot early. After cancelling a checkpoint, the next checkpoint must be a full one. */
+        public void cancel() {
+            nextPrefix = 1 << MAX_DEPTH;
+            activeSnapshots.remove(this);
+        }
+
+        private boolean isComplete() {
+            return nextPrefix == 1 << MAX_DEPTH;
+        }
+
+        // Groups are taken in bit-reversed order: slot order would cluster in a table that loads the output.
+        private void scanRecords(long[] records) {
+            int shift = Integer.numberOfLeadingZeros(records.length / SCAN_GROUP_LONGS | 1);
+            for (int group = 0; group <= -1 >>> shift; group++) {
+                int start = (Integer.reverse(group) >>> shift) * SCAN_GROUP_LONGS;
+                int end = Math.min(start + SCAN_GROUP_LONGS, records.length);
+                for (int offset = start; offset < end; offset += RECORD_LONGS) {
+                    if (records[offset + KEY] != 0) {
+                        visitRecord(records, offset);
+                    }
+                }
+            }
+        }
+
+        private void visitRecord(long[] records, int offset) {
+            long metadata = records[offset + METADATA];
+            long writeEpoch = metadata >>> EPOCH_SHIFT;
+            if (writeEpoch < startEpoch) {
+                recomputedHash += hashRecord(records, offset);
+                if (writeEpoch >= firstVisitedEpoch) {
+                    visitor.visitAccount(
+                            ~records[offset], records[offset + BALANCE], records[offset + LIMIT], decodeState(metadata));
+                }
+            }
+        }
+    }
+
+    private long[] getRecords(long slot) {
+        return segmentRecords[(int) (slot >>> 32)];
+    }
+
+    private int getDirectoryIndex(long hash) {
+        return (int) (hash >>> 1 >>> (63 - directoryDepth));
+    }
+
+    private void prepareWrite(long[] records, int offset) {
+        if (!activeSnapshots.isEmpty()) {
+            preserveRecord(records, offset);
+        }
+        records[offset + METADATA] = (records[offset + METADATA] & ((1L << EPOCH_SHIFT) - 1)) | epoch << EPOCH_SHIFT;
+    }
+
+    private void preserveRecord(long[] records, int offset) {
+        long prefix = AccountSegment.computeFibonacciHash(~records[offset + KEY]) >>> (64 - MAX_DEPTH);
+        for (int index = 0; index < activeSnapshots.size(); index++) {
+            Snapshot snapshot = activeSnapshots.get(index);
+            if (prefix >= snapshot.nextPrefix) {
+                snapshot.visitRecord(records, offset);
+            }
+        }
+    }
+
+    private void growSegment(long hash, AccountSegment segment) {
+        int count = segment.getAccountCount();
+        if (count <= maxSegmentAccounts || segment.depth == MAX_DEPTH) {
+            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, false, chooseSlotCount(hash, count)));
+            return;
+        }
+        if (segment.depth == directoryDepth) {
+            doubleDirectory();
+        }
+        long bit = Long.MIN_VALUE >>> segment.depth;
+        int upperCount = segment.countAccounts(bit, bit);
+        int depth = segment.depth + 1;
+        installSegment(hash | bit, segment.copyAccounts(bit, bit, depth, false, chooseSlotCount(hash + 1, upperCount)));
+        installSegment(
+                hash & ~bit, segment.copyAccounts(bit, 0, depth, false, chooseSlotCount(hash, count - upperCount)));
+    }
+
+    // Segments fill at the same rate, so the load after a rebuild varies to keep them from all growing at once.
+    private static int chooseSlotCount(long seed, int accountCount) {
+        double load = 0.66 + (hashAccount(seed) & 0xFF) * (0.1 / 0xFF);
+        return (int) (accountCount / load) + MIN_SLOT_COUNT;
+    }
+
+    private void installSegment(long hash, AccountSegment segment) {
+        int span = 1 << (directoryDepth - segment.depth);
+        int first = getDirectoryIndex(hash) & -span;
+        for (int index = first; index < first + span; index++) {
+            setDirectoryEntry(index, segment);
+        }
+    }
+
+    private void doubleDirectory() {
+        AccountSegment[] previous = segments;
+        int entryCount = 1 << ++directoryDepth;
+        segments = new AccountSegment[entryCount];
+        segmentRecords = new long[entryCount][];
+        segmentPlacements = new byte[entryCount];
+        for (int index = 0; index < entryCount; index++) {
+            setDirectoryEntry(index, previous[index / 2]);
+        }
+    }
+
+    private void setDirectoryEntry(int index, AccountSegment segment) {
+        segments[index] = segment;
+        segmentRecords[index] = segment.records;
+        segmentPlacements[index] = (byte) segment.placement;
+    }
+
+    private static long encodeState(int state) {
+        if ((state & ~STATE_MASK) != 0) {
+            throw new IllegalArgumentException("state=" + state + " is outside [0, " + STATE_MASK + "]");
+        }
+        return (long) state << STATE_SHIFT;
+    }
+
+    private static int decodeState(long metadata) {
+        return (int) (metadata >>> STATE_SHIFT) & STATE_MASK;
+    }
+
+    // The hash is linear in the balance, so a balance change costs one multiplication by this odd weight.
+    private static long getBalanceWeight(long key) {
+        return hashAccount(key) | 1;
+    }
+
+    private static long hashRecord(long[] records, int offset) {
+        long weight = getBalanceWeight(records[offset + KEY]);
+        long terms = (weight + records[offset + LIMIT]) * (2L * decodeState(records[offset + METADATA]) + 1);
+        return weight * records[offset + BALANCE] + hashAccount(terms);
+    }
+}
