@@ -1,0 +1,32 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.History;
+import java.math.BigInteger;
+import java.util.function.LongConsumer;
+
+/** What queries need from a ledger replica. Methods and callbacks run on the node thread. */
+public interface ReplicaView {
+    int getLedger();
+
+    History getHistory();
+
+    /** Every operation through the returned position is in the history, before a mark. */
+    long getExecutedPosition();
+
+    /** Every operation through the returned position has had its outcome set in the history. */
+    long getDecidedPosition();
+
+    /** Returns the history location of the record that claimed the id, or -1. */
+    long findLocation(long principal, long idHigh, long idLow);
+
+    /**
+     * Takes a snapshot at the current executed position without pausing execution. visitor sees each account once,
+     * unordered and spread over time. onCaptured then receives the position, once all operations through it on those
+     * accounts are decided.
+     */
+    void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured);
+
+    /** Returns the sum of the opening balances at the executed position. */
+    BigInteger getIssued();
+}
