@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the first operation that named each (ledger, owner, id), in 24 bytes: a key fingerprint, a content
- * fingerprint, and the position and outcome. An independent hash picks the shard, so a key has 76 bits in all. Among
- * 500 million claims two keys collide with probability 2e-6, and a collision reports a false mismatch; it hides none.
+ * fingerprint, and the position and outcome. An independent hash picks the shard, so a key has 72 bits in all. Among
+ * 500 million claims two keys collide with probability 3e-5, and a collision reports a false mismatch; it hides none.
  */
 final class ClaimTable {
     /** The owner of the claims on account numbers. No principal has this number. */
     static final long ACCOUNT_OWNER = -1;
 
-    private static final int SHARD_BITS = 12;
+    private static final int SHARD_BITS = 8;
     private static final int CONTENT = 1;
     private static final int POSITION_AND_OUTCOME = 2;
     private static final int OUTCOME_BITS = 16;
@@ -44,8 +44,8 @@ final class ClaimTable {
         }
     }
 
-    long prefetchClaim(int ledger, long owner, long idHigh, long idLow) {
-        return getShard(ledger, owner, idHigh, idLow).prefetchRecord(hashKey(ledger, owner, idHigh, idLow));
+    void prefetchClaim(int ledger, long owner, long idHigh, long idLow, Prefetcher prefetcher) {
+        getShard(ledger, owner, idHigh, idLow).prefetchRecord(hashKey(ledger, owner, idHigh, idLow), 3, prefetcher);
     }
 
     private RecordTable getShard(int ledger, long owner, long idHigh, long idLow) {

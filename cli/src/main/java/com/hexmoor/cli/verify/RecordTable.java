@@ -46,10 +46,8 @@ final class RecordTable {
         fields[record + field] = value;
     }
 
-    /** Loads the memory where a probe for key starts, and returns an arbitrary value. */
-    long prefetchRecord(long key) {
-        int record = getHomeRecord(key);
-        return fields[record] + fields[Math.min(record + 8, fields.length - 1)];
+    void prefetchRecord(long key, int cacheLineCount, Prefetcher prefetcher) {
+        prefetcher.addCacheLines(fields, getHomeRecord(key), cacheLineCount);
     }
 
     void forEachRecord(IntConsumer action) {

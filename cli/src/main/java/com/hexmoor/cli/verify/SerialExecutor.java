@@ -20,6 +20,7 @@ public final class SerialExecutor {
 
     private final List<SerialLedger> ledgers = new ArrayList<>();
     private final ClaimTable claims = new ClaimTable();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final NavigableMap<Long, Long> timeByFirstPosition = new TreeMap<>();
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
@@ -59,23 +60,27 @@ public final class SerialExecutor {
         return ledgers.get(ledger);
     }
 
-    /**
-     * Loads the memory that executing operation will need, so that the cache misses of several operations overlap. It
-     * changes no result. The caller must consume the returned value, or the compiler removes the loads.
-     */
-    public long prefetch(Operation operation, long principal) {
-        if (operation.type != Operation.TRANSFER) {
-            return getLedger(operation.ledger).prefetchAccount(operation.account)
-                    + claims.prefetchClaim(operation.ledger, ClaimTable.ACCOUNT_OWNER, 0, operation.account);
+    /** Loads the memory that the first count operations will need, which makes them faster and changes no result. */
+    public void prefetch(Operation[] operations, long[] principals, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetchOperation(operations[index], principals[index]);
         }
-        long sum = 0;
+        prefetcher.loadAll();
+    }
+
+    private void prefetchOperation(Operation operation, long principal) {
+        if (operation.type != Operation.TRANSFER) {
+            getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
+            claims.prefetchClaim(operation.ledger, ClaimTable.ACCOUNT_OWNER, 0, operation.account, prefetcher);
+            return;
+        }
         for (int index = 0; index < operation.participantCount; index++) {
-            sum += claims.prefetchClaim(operation.participants[index], principal, operation.idHigh, operation.idLow);
+            int ledger = operation.participants[index];
+            claims.prefetchClaim(ledger, principal, operation.idHigh, operation.idLow, prefetcher);
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
-            sum += getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg]);
+            getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg], prefetcher);
         }
-        return sum;
     }
 
     private void advanceTo(long position, long timeMillis) {

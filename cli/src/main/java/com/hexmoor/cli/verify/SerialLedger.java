@@ -67,8 +67,8 @@ public final class SerialLedger {
         accounts.setField(record, BALANCE, accounts.getField(record, BALANCE) + amount);
     }
 
-    long prefetchAccount(long number) {
-        return accounts.prefetchRecord(toKey(number));
+    void prefetchAccount(long number, Prefetcher prefetcher) {
+        accounts.prefetchRecord(toKey(number), 2, prefetcher);
     }
 
     private static long toKey(long number) {
