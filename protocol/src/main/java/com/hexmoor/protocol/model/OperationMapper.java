@@ -38,18 +38,20 @@ public final class OperationMapper {
     public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
         return switch (source.type) {
             case Operation.TRANSFER -> createTransfer(source, ledgers);
-            case Operation.OPEN_ACCOUNT -> new AccountOpening(
-                    ledgers.getCode(source.ledger),
-                    source.account,
-                    source.openingBalance,
-                    source.overdraftLimit,
-                    AccountState.fromNumber(source.state));
-            case Operation.UPDATE_ACCOUNT -> new AccountUpdate(
-                    new TransferId(source.idHigh, source.idLow),
-                    ledgers.getCode(source.ledger),
-                    source.account,
-                    source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
-                    source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
+            case Operation.OPEN_ACCOUNT ->
+                new AccountOpening(
+                        ledgers.getCode(source.ledger),
+                        source.account,
+                        source.openingBalance,
+                        source.overdraftLimit,
+                        AccountState.fromNumber(source.state));
+            case Operation.UPDATE_ACCOUNT ->
+                new AccountUpdate(
+                        new TransferId(source.idHigh, source.idLow),
+                        ledgers.getCode(source.ledger),
+                        source.account,
+                        source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
+                        source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
             case Operation.CREATE_LEDGER -> new LedgerCreation(getText(source));
             default -> throw new IllegalArgumentException("unknown operation type=" + source.type);
         };
@@ -90,13 +92,15 @@ public final class OperationMapper {
         target.ledger = ledgers.getIndex(update.ledger());
         target.account = update.account();
         target.overdraftLimit = overdraftLimit == null ? Operation.UNCHANGED : overdraftLimit;
-        target.state = update.state() == null ? Operation.UNCHANGED : update.state().getNumber();
+        target.state =
+                update.state() == null ? Operation.UNCHANGED : update.state().getNumber();
     }
 
     private static Transfer createTransfer(Operation source, LedgerCodes ledgers) {
         List<Leg> legs = new ArrayList<>(source.legCount);
         for (int index = 0; index < source.legCount; index++) {
-            legs.add(new Leg(ledgers.getCode(source.legLedgers[index]), source.legAccounts[index], source.legAmounts[index]));
+            legs.add(new Leg(
+                    ledgers.getCode(source.legLedgers[index]), source.legAccounts[index], source.legAmounts[index]));
         }
         List<Condition> conditions = new ArrayList<>(source.conditionCount);
         for (int index = 0; index < source.conditionCount; index++) {
@@ -119,7 +123,8 @@ public final class OperationMapper {
     /** Rounds up, so that the comparison with a batch's time has the same answer as for the exact time. */
     private static long convertToMicros(Instant time) {
         try {
-            return Math.addExact(Math.multiplyExact(time.getEpochSecond(), MICROS_PER_SECOND), (time.getNano() + 999) / 1000);
+            return Math.addExact(
+                    Math.multiplyExact(time.getEpochSecond(), MICROS_PER_SECOND), (time.getNano() + 999) / 1000);
         } catch (ArithmeticException e) {
             throw createInvalid("expires_at=" + time + " is out of range");
         }

@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.model;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
 import java.util.Locale;
 
 /** What happened to an operation, or why a call failed. */
@@ -27,7 +28,8 @@ public enum ResultCode {
     OVERLOADED(Status.REFUSED),
     /** The client library reached no gateway before the deadline. */
     GATEWAY_UNAVAILABLE(Status.REFUSED),
-    UNAUTHORIZED(Status.REFUSED),
+    UNAUTHENTICATED(Status.REFUSED),
+    UNSUPPORTED_VERSION(Status.REFUSED),
     INVALID_REQUEST(Status.REFUSED),
     NOT_FOUND(Status.REFUSED),
     TIMEOUT(Status.UNKNOWN);
@@ -55,6 +57,10 @@ public enum ResultCode {
             case Outcome.BALANCE_NOT_ZERO -> BALANCE_NOT_ZERO;
             default -> UNRECOGNIZED;
         };
+    }
+
+    public static ResultCode fromError(ErrorCode code) {
+        return valueOf(code.name());
     }
 
     public Status getStatus() {

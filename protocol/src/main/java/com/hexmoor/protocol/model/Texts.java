@@ -11,7 +11,8 @@ public final class Texts {
         StringBuilder quoted = new StringBuilder("'");
         text.codePoints()
                 .limit(MAX_QUOTED_CODE_POINTS)
-                .map(point -> Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE ? '?' : point)
+                .map(point ->
+                        Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE ? '?' : point)
                 .forEach(quoted::appendCodePoint);
         return quoted.append(quoted.length() - 1 < text.length() ? "...'" : "'").toString();
     }

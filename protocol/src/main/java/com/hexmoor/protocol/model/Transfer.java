@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt the transfer is rejected if its batch's time is at or after this; kept to the microsecond
  */
 public record Transfer(
-        TransferId id, List<Leg> legs, List<Condition> conditions, @Nullable String reference, @Nullable Instant expiresAt)
+        TransferId id,
+        List<Leg> legs,
+        List<Condition> conditions,
+        @Nullable String reference,
+        @Nullable Instant expiresAt)
         implements LedgerOperation {
     public Transfer {
         legs = List.copyOf(legs);

@@ -1,0 +1,34 @@
+package com.hexmoor.client;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.List;
+
+/** Carries frames to gateways: over TLS, or inside a gateway's process. All calls are on the client's executor. */
+public interface GatewayTransport {
+    /** Returns a name for each gateway, for error messages. */
+    List<String> getGatewayNames();
+
+    /** Starts a connection. Frames may be sent at once. The listener is never called from inside this method. */
+    Connection connect(int gatewayIndex, Listener listener);
+
+    /** Releases the transport's resources, after all its connections are closed. */
+    default void close() {}
+
+    /** The sending side of a connection. */
+    interface Connection {
+        /** Queues a copy of frame. */
+        void send(ByteWriter frame);
+
+        void flush();
+
+        void close();
+    }
+
+    /** The receiving side of a connection. */
+    interface Listener {
+        void onFrame(ByteReader frame);
+
+        void onClosed(String reason);
+    }
+}

@@ -1,0 +1,318 @@
+package com.hexmoor.client;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.model.AccessToken;
+import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountKey;
+import com.hexmoor.protocol.model.AccountPage;
+import com.hexmoor.protocol.model.AccountRange;
+import com.hexmoor.protocol.model.Balances;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LedgerTotals;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.LogPage;
+import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.StatementPage;
+import com.hexmoor.protocol.model.StatementQuery;
+import com.hexmoor.protocol.model.TransferId;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/**
+ * An asynchronous, thread-safe client of one cluster, with batching, gateway failover, deadlines and safe retries.
+ *
+ * <p>A submission's future always completes with a {@link Result}. Any other future may fail with a {@link
+ * HexmoorException}. Futures complete on the client's I/O thread, so dependent actions must not block. A call blocks
+ * only while {@link ClientOptions#maxPendingBytes()} is used up.
+ */
+public final class HexmoorClient implements AutoCloseable {
+    /** As a position: the sequencer's latest commit, which makes a read linearizable. */
+    public static final long LATEST = Request.LATEST;
+
+    private static final ThreadLocal<Operation> SCRATCH = ThreadLocal.withInitial(Operation::new);
+
+    private final Dispatcher dispatcher;
+    private final ClientOptions options;
+    private final long timeoutNanos;
+
+    private HexmoorClient(Dispatcher dispatcher, ClientOptions options) {
+        this.dispatcher = dispatcher;
+        this.options = options;
+        timeoutNanos = options.timeout().toNanos();
+    }
+
+    public static HexmoorClient connect(ClientConfig config) {
+        return connect(config, ClientOptions.DEFAULTS);
+    }
+
+    /** Connects to some gateway, or throws {@link HexmoorException} if none is reachable or accepts the token. */
+    public static HexmoorClient connect(ClientConfig config, ClientOptions options) {
+        TlsTransport transport = new TlsTransport(config);
+        return await(connect(transport, transport.getEventLoop(), config.token(), options));
+    }
+
+    /** Connects over a custom transport that runs on executor. */
+    public static CompletableFuture<HexmoorClient> connect(
+            GatewayTransport transport, EventExecutor executor, String token, ClientOptions options) {
+        Dispatcher dispatcher = new Dispatcher(transport, executor, token, options);
+        return dispatcher
+                .connect()
+                .whenComplete((unused, error) -> {
+                    if (error != null) {
+                        dispatcher.close();
+                    }
+                })
+                .thenApply(unused -> new HexmoorClient(dispatcher, options));
+    }
+
+    /** Waits for future like join, but throws its {@link HexmoorException} unwrapped. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof HexmoorException cause ? cause : e;
+        }
+    }
+
+    /** Returns a view with another deadline for its calls. It shares this client's connection and its close. */
+    public HexmoorClient withTimeout(Duration timeout) {
+        return new HexmoorClient(dispatcher, options.withTimeout(timeout));
+    }
+
+    public LedgerCodes getLedgers() {
+        return dispatcher.getSession().getLedgers();
+    }
+
+    /** Returns the highest position of any result or read that this client has seen, or 0. */
+    public long getHighestPosition() {
+        return dispatcher.getSession().getHighestPosition();
+    }
+
+    /** Submits a transfer, an account opening or an account update. Operations are sent in the order of the calls. */
+    public CompletableFuture<Result> submit(LedgerOperation operation) {
+        Operation encoded = SCRATCH.get();
+        try {
+            OperationMapper.fillOperation(operation, getLedgers(), encoded);
+            return dispatcher.submitOne(encoded, operation.id(), timeoutNanos);
+        } catch (HexmoorException e) {
+            return CompletableFuture.completedFuture(Result.fromFailure(operation.id(), e.getCode(), e.getMessage()));
+        }
+    }
+
+    /** Submits independent operations in order, and returns their results in the same order. */
+    public CompletableFuture<List<Result>> submitAll(List<? extends LedgerOperation> operations) {
+        var collector = new ResultCollector(List.copyOf(operations));
+        var batch = new OperationBatch();
+        Operation encoded = SCRATCH.get();
+        int index = 0;
+        for (LedgerOperation operation : operations) {
+            try {
+                OperationMapper.fillOperation(operation, getLedgers(), encoded);
+                batch.add(encoded, index);
+            } catch (HexmoorException e) {
+                collector.onFailure(index, e.getCode(), e.getMessage());
+            }
+            index++;
+        }
+        submitBatch(batch, collector);
+        return collector.getFuture();
+    }
+
+    /** The bulk API: submits a copy of batch, which the caller may reuse at once. */
+    public void submitBatch(OperationBatch batch, ResultListener listener) {
+        dispatcher.submitBatch(batch, listener, timeoutNanos);
+    }
+
+    /** Returns the sequencer's latest committed position. */
+    public CompletableFuture<Long> readPosition() {
+        return sendRequest(new Request.ReadPosition(), Reply.Position.class).thenApply(Reply.Position::position);
+    }
+
+    /** Reads up to 10,000 accounts on any ledgers, at one position. */
+    public CompletableFuture<Balances> readBalances(List<AccountKey> accounts) {
+        return readBalances(accounts, getDefaultMinPosition());
+    }
+
+    /** Reads accounts at one position that is at least minPosition and the highest one seen. It needs no sequencer. */
+    public CompletableFuture<Balances> readBalances(List<AccountKey> accounts, long minPosition) {
+        List<AccountKey> keys = List.copyOf(accounts);
+        long position = minPosition == LATEST ? LATEST : Math.max(minPosition, getHighestPosition());
+        return call(Reply.Balances.class, () -> {
+                    checkCount("accounts", keys.size(), FrameLimits.MAX_ITEMS);
+                    return new Request.ReadBalances(
+                            position,
+                            keys.stream()
+                                    .map(key -> new Request.AccountKey(getIndex(key.ledger()), key.account()))
+                                    .toList());
+                })
+                .thenApply(reply -> ReplyMapper.createBalances(reply, keys));
+    }
+
+    public CompletableFuture<Optional<Account>> readAccount(String ledger, long account) {
+        return readBalances(List.of(new AccountKey(ledger, account)))
+                .thenApply(balances -> Optional.ofNullable(balances.accounts().get(0)));
+    }
+
+    /** Finds the transfer or update that claimed this principal's id on ledger. It waits while that is undecided. */
+    public CompletableFuture<Optional<LogEntry>> lookupTransfer(String ledger, TransferId id) {
+        return lookupTransfer(ledger, id, "");
+    }
+
+    /** Finds an id of another principal, which needs an admin token. An empty principal is the token's own. */
+    public CompletableFuture<Optional<LogEntry>> lookupTransfer(String ledger, TransferId id, String principal) {
+        return call(
+                        Reply.Records.class,
+                        () -> new Request.LookupTransfer(
+                                getDefaultMinPosition(), getIndex(ledger), id.high(), id.low(), principal))
+                .thenApply(reply -> ReplyMapper.createLogEntries(reply, getLedgers()).stream()
+                        .findFirst())
+                .exceptionallyCompose(error ->
+                        error.getCause() instanceof HexmoorException cause && cause.getCode() == ResultCode.NOT_FOUND
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    /** Reads one page of a statement. It fails with not_found if the account does not exist. */
+    public CompletableFuture<StatementPage> readStatement(StatementQuery query) {
+        return call(
+                        Reply.Statement.class,
+                        () -> new Request.ReadStatement(
+                                getDefaultMinPosition(),
+                                getIndex(query.account().ledger()),
+                                query.account().account(),
+                                query.from() == null ? 0 : convertToMillis(query.from()),
+                                query.to() == null ? Long.MAX_VALUE : convertToMillis(query.to()),
+                                Objects.requireNonNullElse(query.cursor(), ""),
+                                checkLimit(query.limit())))
+                .thenApply(ReplyMapper::createStatementPage);
+    }
+
+    /** Reads up to limit accounts from the number firstAccount on, at exactly position or {@link #LATEST}. */
+    public CompletableFuture<AccountPage> listAccounts(String ledger, long position, long firstAccount, int limit) {
+        return call(
+                        Reply.Accounts.class,
+                        () -> new Request.ListAccounts(position, getIndex(ledger), firstAccount, checkLimit(limit), ""))
+                .thenApply(reply -> ReplyMapper.createAccountPage(reply, LedgerCodes.normalize(ledger)));
+    }
+
+    /** Sums every ledger at one position. */
+    public CompletableFuture<List<LedgerTotals>> readTotals() {
+        return sendRequest(new Request.ReadTotals(LATEST, Request.ALL_LEDGERS, ""), Reply.Totals.class)
+                .thenApply(reply -> ReplyMapper.createTotals(reply, getLedgers()));
+    }
+
+    public CompletableFuture<LedgerTotals> readTotals(String ledger) {
+        return call(Reply.Totals.class, () -> new Request.ReadTotals(LATEST, getIndex(ledger), ""))
+                .thenApply(
+                        reply -> ReplyMapper.createTotals(reply, getLedgers()).get(0));
+    }
+
+    /** Reads up to limit entries of the published order. */
+    public CompletableFuture<LogPage> readLog(long firstPosition, int limit) {
+        return call(Reply.Records.class, () -> new Request.ReadLog(firstPosition, checkLimit(limit)))
+                .thenApply(reply -> new LogPage(
+                        ReplyMapper.createLogEntries(reply, getLedgers()),
+                        Math.max(1, firstPosition) + reply.page().getRecordCount()));
+    }
+
+    /** The bulk API: reads the positions firstPosition to lastPosition, inclusive. Long.MAX_VALUE follows the log. */
+    public LogReader openLogReader(long firstPosition, long lastPosition) {
+        return new LogReader(this, firstPosition, lastPosition);
+    }
+
+    /** Creates a token; an empty scope makes it unscoped. Only this reply has the secret. */
+    public CompletableFuture<AccessToken> createToken(String principal, TokenRole role, List<AccountRange> scope) {
+        return call(Reply.CreatedToken.class, () -> {
+                    checkCount("scope", scope.size(), FrameLimits.MAX_SCOPE_RANGES);
+                    List<ScopeRange> ranges = scope.stream()
+                            .map(range ->
+                                    new ScopeRange(getIndex(range.ledger()), range.firstAccount(), range.lastAccount()))
+                            .toList();
+                    return new Request.CreateToken(principal, role, ranges);
+                })
+                .thenApply(reply -> ReplyMapper.createToken(reply.token(), reply.secret(), getLedgers()));
+    }
+
+    public CompletableFuture<List<AccessToken>> listTokens() {
+        return sendTokenRequest(new Request.ListTokens());
+    }
+
+    /** Revokes a token and returns it, or fails with not_found. */
+    public CompletableFuture<AccessToken> revokeToken(String tokenId) {
+        return sendTokenRequest(new Request.RevokeToken(tokenId)).thenApply(tokens -> tokens.get(0));
+    }
+
+    /** Sends any request of the binary protocol, such as one addressed to a node, with failover and retries. */
+    public <T extends Reply> CompletableFuture<T> sendRequest(Request request, Class<T> replyType) {
+        return call(replyType, () -> request);
+    }
+
+    /** Closes the connection. Unanswered operations complete as unknown, or as refused if they were never sent. */
+    @Override
+    public void close() {
+        dispatcher.close();
+    }
+
+    private CompletableFuture<List<AccessToken>> sendTokenRequest(Request request) {
+        return sendRequest(request, Reply.Tokens.class)
+                .thenApply(reply -> reply.tokens().stream()
+                        .map(token -> ReplyMapper.createToken(token, null, getLedgers()))
+                        .toList());
+    }
+
+    private <T extends Reply> CompletableFuture<T> call(Class<T> replyType, Supplier<Request> createRequest) {
+        try {
+            return dispatcher.sendRequest(createRequest.get(), timeoutNanos).thenApply(replyType::cast);
+        } catch (HexmoorException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private long getDefaultMinPosition() {
+        long highestPosition = getHighestPosition();
+        return options.monotonicReads() && highestPosition > 0 ? highestPosition : LATEST;
+    }
+
+    private int getIndex(String ledger) {
+        return getLedgers().getIndex(ledger);
+    }
+
+    /** Rounds up, which keeps an inclusive start and an exclusive end exact for times in whole milliseconds. */
+    private static long convertToMillis(Instant time) {
+        if (time.getEpochSecond() >= Long.MAX_VALUE / 1000 - 1) {
+            return Long.MAX_VALUE;
+        }
+        return time.isBefore(Instant.EPOCH) ? 0 : time.plusNanos(999_999).toEpochMilli();
+    }
+
+    private static int checkLimit(int limit) {
+        if (limit < 1 || limit > FrameLimits.MAX_ITEMS) {
+            throw new HexmoorException(
+                    ResultCode.INVALID_REQUEST, "limit=" + limit + " is outside [1, " + FrameLimits.MAX_ITEMS + "]");
+        }
+        return limit;
+    }
+
+    private static void checkCount(String name, int count, int maximum) {
+        if (count > maximum) {
+            throw new HexmoorException(
+                    ResultCode.INVALID_REQUEST, name + " has " + count + " elements; the maximum is " + maximum);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package com.hexmoor.client;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads the published order with no gap or repeat, several pages ahead, and with no allocation per record. One thread
+ * uses it, and never the client's I/O thread.
+ */
+public final class LogReader {
+    private static final int MAX_PAGES_IN_FLIGHT = 4;
+
+    private final HexmoorClient client;
+    private final long lastPosition;
+    private final Deque<PageRequest> pages = new ArrayDeque<>();
+    private final Operation scratch = new Operation();
+
+    private RecordPage.Cursor cursor = new RecordPage.Builder().buildPage().openCursor();
+    private List<String> principals = List.of();
+    /** The first position of the page after the current one. */
+    private long nextPagePosition;
+
+    private long knownEndPosition;
+
+    private record PageRequest(long firstPosition, int limit, CompletableFuture<Reply.Records> reply) {}
+
+    LogReader(HexmoorClient client, long firstPosition, long lastPosition) {
+        this.client = client;
+        this.lastPosition = lastPosition;
+        nextPagePosition = Math.max(1, firstPosition);
+    }
+
+    /**
+     * Moves to the next record, blocking for its page. It returns false after the last position, or at the current end
+     * of the log. After false or an exception, a later call continues at the same position.
+     *
+     * @throws HexmoorException if a page cannot be read before the client's timeout
+     */
+    public boolean readNext() {
+        return cursor.readNext() || (nextPagePosition <= lastPosition && loadPage() && cursor.readNext());
+    }
+
+    /** Returns the current record, which is valid until the next {@link #readNext}. */
+    public RecordPage.Cursor getRecord() {
+        return cursor;
+    }
+
+    public String getPrincipalName() {
+        return principals.get(cursor.getPrincipal());
+    }
+
+    /** Returns the current record as a value. */
+    public LogEntry createEntry() {
+        return ReplyMapper.createLogEntry(cursor, principals, client.getLedgers(), scratch);
+    }
+
+    private boolean loadPage() {
+        if (pages.isEmpty() || pages.getFirst().firstPosition() != nextPagePosition) {
+            // The previous page was short or failed, so the rest of its range is read first.
+            long endPosition = pages.isEmpty() ? lastPosition : pages.getFirst().firstPosition() - 1;
+            pages.addFirst(requestPage(nextPagePosition, endPosition));
+        }
+        while (pages.size() < MAX_PAGES_IN_FLIGHT) {
+            long firstPosition =
+                    pages.getLast().firstPosition() + pages.getLast().limit();
+            if (firstPosition > Math.min(lastPosition, knownEndPosition)) {
+                break;
+            }
+            pages.addLast(requestPage(firstPosition, lastPosition));
+        }
+        Reply.Records records = HexmoorClient.await(pages.removeFirst().reply());
+        knownEndPosition = Math.max(knownEndPosition, records.position());
+        nextPagePosition += records.page().getRecordCount();
+        principals = records.principals();
+        cursor = records.page().openCursor();
+        return records.page().getRecordCount() > 0;
+    }
+
+    private PageRequest requestPage(long firstPosition, long endPosition) {
+        int limit = (int) Math.min(FrameLimits.MAX_ITEMS, endPosition - firstPosition + 1);
+        return new PageRequest(
+                firstPosition,
+                limit,
+                client.sendRequest(new Request.ReadLog(firstPosition, limit), Reply.Records.class));
+    }
+}

@@ -1,0 +1,212 @@
+package com.hexmoor.client;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations that were submitted together, and the state of each. An operation's number on the wire is the batch's id
+ * followed by its original index, in every attempt.
+ */
+final class PendingBatch {
+    static final int INDEX_BITS = 14;
+    static final int MAX_BYTES = 1 << 20;
+
+    /** The memory that an operation uses beyond its encoding. */
+    static final int OPERATION_OVERHEAD_BYTES = 16;
+
+    private static final System.Logger LOGGER = System.getLogger(PendingBatch.class.getName());
+    private static final int MIN_COMPACTION_COUNT = 16;
+
+    // An operation with neither IN_FLIGHT nor DONE waits to be sent.
+    private static final int IN_FLIGHT = 1;
+    private static final int DONE = 2;
+    private static final int MAYBE_SEQUENCED = 4;
+
+    final RetrySchedule schedule;
+    private final ResultListener listener;
+    private OperationBatch operations;
+    private byte[] states;
+    /** Each operation's original index after a compaction; null before. */
+    private int @Nullable [] originalIndexes;
+    /** Each operation's latest refusal; null until there is one. */
+    private @Nullable Refusal @Nullable [] refusals;
+
+    private int remainingCount;
+    private int inFlightCount;
+    private long completedBytes;
+
+    /** Why an attempt got no outcome. */
+    record Refusal(ResultCode code, String message) {
+        HexmoorException createException() {
+            return new HexmoorException(code, message);
+        }
+    }
+
+    PendingBatch(OperationBatch operations, ResultListener listener, RetrySchedule schedule) {
+        this.operations = operations;
+        this.listener = listener;
+        this.schedule = schedule;
+        remainingCount = operations.getCount();
+        states = new byte[remainingCount];
+    }
+
+    boolean isDone() {
+        return remainingCount == 0;
+    }
+
+    boolean hasUnsent() {
+        return remainingCount > inFlightCount;
+    }
+
+    boolean hasInFlight() {
+        return inFlightCount > 0;
+    }
+
+    /** Returns the budgeted bytes of the operations that have completed since the last call. */
+    long takeCompletedBytes() {
+        long byteCount = completedBytes;
+        completedBytes = 0;
+        return byteCount;
+    }
+
+    /** Returns the current index of an operation that awaits its result, or -1. */
+    int findInFlight(long operationNumber) {
+        int originalIndex = (int) operationNumber & ((1 << INDEX_BITS) - 1);
+        int index = originalIndexes == null ? originalIndex : Arrays.binarySearch(originalIndexes, originalIndex);
+        return index >= 0 && index < states.length && (states[index] & IN_FLIGHT) != 0 ? index : -1;
+    }
+
+    /** Sends the waiting operations in order: one frame for each run of consecutive numbers. */
+    void sendUnsent(long batchId, long nowNanos, ByteWriter frame, Consumer<ByteWriter> send) {
+        int end = 0;
+        while (hasUnsent()) {
+            int start = end;
+            while (!isUnsent(start)) {
+                start++;
+            }
+            int firstIndex = getOriginalIndex(start);
+            for (end = start;
+                    end < states.length && isUnsent(end) && getOriginalIndex(end) == firstIndex + end - start;
+                    end++) {
+                states[end] |= IN_FLIGHT;
+            }
+            inFlightCount += end - start;
+            SubmitFrame.writeHeader(
+                    frame.clear(), batchId << INDEX_BITS | firstIndex, schedule.getRemainingMillis(nowNanos));
+            operations.writeItems(start, end, frame);
+            send.accept(frame);
+        }
+    }
+
+    /** Makes the operations in flight wait for another connection. The lost one may have sequenced them. */
+    void abandonAttempt() {
+        for (int index = 0; inFlightCount > 0; index++) {
+            if ((states[index] & IN_FLIGHT) != 0) {
+                states[index] = MAYBE_SEQUENCED;
+                inFlightCount--;
+            }
+        }
+    }
+
+    void completeWithOutcome(int index, int outcome, long position, long timeMillis) {
+        markDone(index);
+        try {
+            listener.onOutcome(operations.getTag(index), outcome, position, timeMillis);
+        } catch (RuntimeException e) {
+            LOGGER.log(System.Logger.Level.ERROR, "ResultListener.onOutcome threw an exception", e);
+        }
+    }
+
+    /** Completes an operation in flight, or makes it wait for a retry; returns true for a retry. */
+    boolean handleRefusal(int index, Refusal refusal, boolean retryRefusals, long nowNanos) {
+        ResultCode code = refusal.code();
+        if (code == ResultCode.TIMEOUT) {
+            states[index] |= MAYBE_SEQUENCED;
+        } else if (code == ResultCode.INVALID_TRANSFER || code == ResultCode.UNBALANCED_LEGS) {
+            // These depend on the content alone, so every earlier attempt was refused too.
+            states[index] &= ~MAYBE_SEQUENCED;
+        }
+        boolean needsRetry = retryRefusals || (states[index] & MAYBE_SEQUENCED) != 0;
+        if (!code.isRetryable() || !needsRetry || !schedule.scheduleRetry(nowNanos)) {
+            completeWithRefusal(index, refusal);
+            return false;
+        }
+        states[index] &= ~IN_FLIGHT;
+        inFlightCount--;
+        if (refusals == null) {
+            refusals = new Refusal[states.length];
+        }
+        refusals[index] = refusal;
+        return true;
+    }
+
+    /** Completes every remaining operation with its latest refusal, or else with reason. */
+    void failRemaining(Refusal reason) {
+        abandonAttempt();
+        for (int index = 0; remainingCount > 0; index++) {
+            if (isUnsent(index)) {
+                Refusal latest = refusals == null ? null : refusals[index];
+                completeWithRefusal(index, latest == null ? reason : latest);
+            }
+        }
+    }
+
+    /** Drops the completed operations if they are most of the batch, so that one waiting transfer pins little memory. */
+    void compact() {
+        if (states.length < MIN_COMPACTION_COUNT || remainingCount > states.length / 4) {
+            return;
+        }
+        var keptOperations = new OperationBatch(remainingCount, 0);
+        byte[] keptStates = new byte[remainingCount];
+        int[] keptIndexes = new int[remainingCount];
+        @Nullable Refusal[] keptRefusals = new Refusal[remainingCount];
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] != DONE) {
+                int keptIndex = keptOperations.getCount();
+                keptOperations.addRange(operations, index, index + 1);
+                keptStates[keptIndex] = states[index];
+                keptIndexes[keptIndex] = getOriginalIndex(index);
+                keptRefusals[keptIndex] = refusals == null ? null : refusals[index];
+            }
+        }
+        operations = keptOperations;
+        states = keptStates;
+        originalIndexes = keptIndexes;
+        refusals = keptRefusals;
+    }
+
+    private void completeWithRefusal(int index, Refusal refusal) {
+        boolean becomesUnknown = (states[index] & MAYBE_SEQUENCED) != 0 && refusal.code() != ResultCode.TIMEOUT;
+        markDone(index);
+        try {
+            listener.onFailure(
+                    operations.getTag(index),
+                    becomesUnknown ? ResultCode.TIMEOUT : refusal.code(),
+                    becomesUnknown
+                            ? "an attempt may have been sequenced; then: " + refusal.message()
+                            : refusal.message());
+        } catch (RuntimeException e) {
+            LOGGER.log(System.Logger.Level.ERROR, "ResultListener.onFailure threw an exception", e);
+        }
+    }
+
+    private void markDone(int index) {
+        inFlightCount -= states[index] & IN_FLIGHT;
+        states[index] = DONE;
+        remainingCount--;
+        completedBytes += operations.getByteCount(index, index + 1) + OPERATION_OVERHEAD_BYTES;
+    }
+
+    private boolean isUnsent(int index) {
+        return (states[index] & (IN_FLIGHT | DONE)) == 0;
+    }
+
+    private int getOriginalIndex(int index) {
+        return originalIndexes == null ? index : originalIndexes[index];
+    }
+}

@@ -1,0 +1,143 @@
+package com.hexmoor.client;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Length-prefixed frames over TLS, with host name verification, on one I/O thread that it owns. */
+final class TlsTransport implements GatewayTransport {
+    private static final int MAX_FRAME_BYTES = 64 << 20;
+
+    private final List<String> endpoints;
+    private final SslContext tlsContext;
+    private final EventLoop eventLoop;
+
+    TlsTransport(ClientConfig config) {
+        endpoints = config.endpoints();
+        tlsContext = createTlsContext(config.caFile());
+        var threads = new DefaultThreadFactory("hexmoor-client", true);
+        eventLoop = new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
+    }
+
+    private static SslContext createTlsContext(@Nullable Path caFile) {
+        try {
+            SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+            return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new IllegalArgumentException("ca_file=" + caFile + " is not a readable file of PEM certificates", e);
+        }
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    @Override
+    public List<String> getGatewayNames() {
+        return endpoints;
+    }
+
+    @Override
+    public Connection connect(int gatewayIndex, Listener listener) {
+        InetSocketAddress address = ClientConfig.parseEndpoint(endpoints.get(gatewayIndex));
+        ChannelFuture connected = new Bootstrap()
+                .group(eventLoop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        SslHandler tls =
+                                tlsContext.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+                        var decoder =
+                                new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+                        channel.pipeline().addLast(tls, decoder, new FrameHandler(listener));
+                    }
+                })
+                .connect(address);
+        connected.addListener(result -> {
+            if (!result.isSuccess()) {
+                eventLoop.execute(() -> listener.onClosed(describeError(result.cause())));
+            }
+        });
+        return new TlsConnection(connected.channel());
+    }
+
+    @Override
+    public void close() {
+        var unused = eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private static String describeError(Throwable error) {
+        Throwable cause = error;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage();
+    }
+
+    private record TlsConnection(Channel channel) implements Connection {
+        @Override
+        public void send(ByteWriter frame) {
+            ByteBuf buffer = channel.alloc().buffer(Integer.BYTES + frame.getLength());
+            buffer.writeInt(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
+            var unused = channel.write(buffer);
+        }
+
+        @Override
+        public void flush() {
+            channel.flush();
+        }
+
+        @Override
+        public void close() {
+            var unused = channel.close();
+        }
+    }
+
+    private static final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Listener listener;
+
+        FrameHandler(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            listener.onFrame(new ByteReader(ByteBufUtil.getBytes(frame)));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            listener.onClosed(describeError(cause));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            listener.onClosed("the gateway closed the connection");
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package com.hexmoor.protocol.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountUpdate;
+import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LedgerTotals;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.StatementEntry;
+import com.hexmoor.protocol.model.Transfer;
+import java.io.Closeable;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the value types as JSON, with 64-bit values as decimal strings. Closing it leaves the stream open. */
+public final class JsonOutput implements Closeable, Flushable {
+    private static final JsonFactory FACTORY =
+            new JsonFactory().setRootValueSeparator(null).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    private final JsonGenerator out;
+
+    // The operations of a batch share one time, and formatting it costs more than the rest of a result.
+    private @Nullable Instant lastTime;
+    private String lastTimeText = "";
+
+    public JsonOutput(OutputStream stream) throws IOException {
+        out = FACTORY.createGenerator(stream);
+    }
+
+    /** Returns the generator, for the structure around the values. */
+    public JsonGenerator getGenerator() {
+        return out;
+    }
+
+    /** Ends a line of JSON Lines. */
+    public void writeNewline() throws IOException {
+        out.writeRaw('\n');
+    }
+
+    public void writeLongField(String name, long value) throws IOException {
+        out.writeStringField(name, Long.toString(value));
+    }
+
+    /** Writes value's string form, unless value is null. */
+    public void writeOptionalField(String name, @Nullable Object value) throws IOException {
+        if (value != null) {
+            out.writeStringField(name, value.toString());
+        }
+    }
+
+    public void writeResult(Result result) throws IOException {
+        out.writeStartObject();
+        writeOptionalField("id", result.id());
+        writeStatusFields(result);
+        if (result.time() != null) {
+            writePositionFields(result.position(), result.time());
+        }
+        writeOptionalField("message", result.message());
+        out.writeEndObject();
+    }
+
+    /** Writes a transfer in the form that {@link OperationJson} parses. */
+    public void writeTransfer(Transfer transfer) throws IOException {
+        out.writeStartObject();
+        writeTransferFields(transfer);
+        out.writeEndObject();
+    }
+
+    public void writeLogEntry(LogEntry entry) throws IOException {
+        out.writeStartObject();
+        Instant time = entry.result().time();
+        if (time != null) {
+            writePositionFields(entry.position(), time);
+        }
+        out.writeStringField("principal", entry.principal());
+        writeOperationFields(entry.operation());
+        writeStatusFields(entry.result());
+        if (entry.originalPosition() != 0) {
+            writeLongField("original_position", entry.originalPosition());
+        }
+        out.writeEndObject();
+    }
+
+    public void writeAccount(Account account) throws IOException {
+        out.writeStartObject();
+        writeAccountFields(account);
+        out.writeEndObject();
+    }
+
+    public void writeAccountFields(Account account) throws IOException {
+        writeKeyFields(account.ledger(), account.account());
+        writeLongField("balance", account.balance());
+        writeLongField("overdraft_limit", account.overdraftLimit());
+        writeOptionalField("state", account.state());
+    }
+
+    public void writeKeyFields(String ledger, long account) throws IOException {
+        out.writeStringField("ledger", ledger);
+        writeLongField("account", account);
+    }
+
+    public void writeStatementEntry(StatementEntry entry) throws IOException {
+        out.writeStartObject();
+        writePositionFields(entry.position(), entry.time());
+        writeOptionalField("id", entry.id());
+        writeOptionalField("reference", entry.reference());
+        writeLongField("amount", entry.amount());
+        writeLongField("balance", entry.balanceAfter());
+        out.writeEndObject();
+    }
+
+    public void writeLedgerTotals(LedgerTotals totals) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("ledger", totals.ledger());
+        writeLongField("position", totals.position());
+        writeLongField("account_count", totals.accountCount());
+        writeOptionalField("total", totals.total());
+        writeOptionalField("issued", totals.issued());
+        out.writeEndObject();
+    }
+
+    @Override
+    public void flush() throws IOException {
+        out.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        out.close();
+    }
+
+    private void writePositionFields(long position, Instant time) throws IOException {
+        if (!time.equals(lastTime)) {
+            lastTime = time;
+            lastTimeText = TIME_FORMAT.format(time);
+        }
+        writeLongField("position", position);
+        out.writeStringField("time", lastTimeText);
+    }
+
+    private void writeStatusFields(Result result) throws IOException {
+        writeOptionalField("status", result.status());
+        writeOptionalField("code", result.isCommitted() ? null : result.code());
+        if (result.leg() >= 0) {
+            out.writeNumberField("leg", result.leg());
+        }
+        if (result.condition() >= 0) {
+            out.writeNumberField("condition", result.condition());
+        }
+        if (result.duplicate()) {
+            out.writeBooleanField("duplicate", true);
+        }
+    }
+
+    private void writeOperationFields(LedgerOperation operation) throws IOException {
+        if (operation instanceof Transfer transfer) {
+            out.writeStringField("type", "transfer");
+            writeTransferFields(transfer);
+        } else if (operation instanceof AccountOpening opening) {
+            out.writeStringField("type", "open_account");
+            writeKeyFields(opening.ledger(), opening.account());
+            writeLongField("opening_balance", opening.openingBalance());
+            writeLongField("overdraft_limit", opening.overdraftLimit());
+            writeOptionalField("state", opening.state());
+        } else if (operation instanceof AccountUpdate update) {
+            out.writeStringField("type", "update_account");
+            writeOptionalField("id", update.id());
+            writeKeyFields(update.ledger(), update.account());
+            writeOptionalField("overdraft_limit", update.overdraftLimit());
+            writeOptionalField("state", update.state());
+        } else {
+            out.writeStringField("type", "create_ledger");
+            out.writeStringField("ledger", ((LedgerCreation) operation).ledger());
+        }
+    }
+
+    private void writeTransferFields(Transfer transfer) throws IOException {
+        writeOptionalField("id", transfer.id());
+        out.writeArrayFieldStart("legs");
+        for (Leg leg : transfer.legs()) {
+            out.writeStartObject();
+            writeKeyFields(leg.ledger(), leg.account());
+            writeLongField("amount", leg.amount());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        if (!transfer.conditions().isEmpty()) {
+            out.writeArrayFieldStart("conditions");
+            for (Condition condition : transfer.conditions()) {
+                writeCondition(condition);
+            }
+            out.writeEndArray();
+        }
+        writeOptionalField("reference", transfer.reference());
+        writeOptionalField("expires_at", transfer.expiresAt());
+    }
+
+    private void writeCondition(Condition condition) throws IOException {
+        out.writeStartObject();
+        writeKeyFields(condition.ledger(), condition.account());
+        if (condition.minBalance() != Long.MIN_VALUE) {
+            writeLongField("min_balance", condition.minBalance());
+        }
+        if (condition.maxBalance() != Long.MAX_VALUE) {
+            writeLongField("max_balance", condition.maxBalance());
+        }
+        out.writeEndObject();
+    }
+}

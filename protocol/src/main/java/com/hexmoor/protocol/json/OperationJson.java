@@ -1,0 +1,173 @@
+package com.hexmoor.protocol.json;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.json.JsonInput.FieldException;
+import com.hexmoor.protocol.json.JsonInput.Schema;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.AccountUpdate;
+import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
+public final class OperationJson {
+    /** The maximum count of transfers or accounts in one request. */
+    public static final int MAX_REQUEST_ELEMENTS = 10_000;
+
+    private static final Schema TRANSFER = new Schema(2, "id", "legs", "conditions", "reference", "expires_at");
+    private static final Schema PACED_TRANSFER =
+            new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "at_us");
+    private static final Schema LEG = new Schema(3, "ledger", "account", "amount");
+    private static final Schema CONDITION = new Schema(2, "ledger", "account", "min_balance", "max_balance");
+    private static final Schema OPENING =
+            new Schema(2, "ledger", "account", "opening_balance", "overdraft_limit", "state");
+    private static final Schema UPDATE = new Schema(1, "id", "overdraft_limit", "state");
+
+    private OperationJson() {}
+
+    /** Parses {"transfers": [...]}. */
+    public static List<ParsedOperation> parseTransfers(byte[] body) {
+        return parseList(body, "transfers", in -> readTransfer(in, TRANSFER));
+    }
+
+    /** Parses {"accounts": [...]}. */
+    public static List<ParsedOperation> parseOpenings(byte[] body) {
+        return parseList(body, "accounts", OperationJson::readOpening);
+    }
+
+    /** Parses one line of JSON Lines, which may have an at_us field if isPaced. Wrong syntax gives a refusal too. */
+    public static ParsedOperation parseTransferLine(byte[] bytes, int offset, int length, boolean isPaced) {
+        try {
+            return JsonInput.readDocument(
+                    bytes, offset, length, in -> readTransfer(in, isPaced ? PACED_TRANSFER : TRANSFER));
+        } catch (HexmoorException e) {
+            return createRefusal(null, e.getMessage());
+        }
+    }
+
+    /** Parses the change of one account. */
+    public static AccountUpdate parseUpdate(byte[] body, String ledger, long account) {
+        return JsonInput.readDocument(body, 0, body.length, in -> {
+            Fields fields = new Fields();
+            in.readObject(UPDATE, fields);
+            if (fields.overdraftLimit == null && fields.state == null) {
+                throw new FieldException("expected the field 'overdraft_limit' or 'state'");
+            }
+            return new AccountUpdate(
+                    Objects.requireNonNull(fields.id), ledger, account, fields.overdraftLimit, fields.state);
+        });
+    }
+
+    private static List<ParsedOperation> parseList(
+            byte[] body, String field, JsonInput.ValueReader<ParsedOperation> reader) {
+        return JsonInput.readDocument(body, 0, body.length, in -> {
+            List<ParsedOperation> operations = new ArrayList<>();
+            in.readObject(
+                    new Schema(1, field),
+                    (name, value) -> operations.addAll(value.readArray(MAX_REQUEST_ELEMENTS, reader)));
+            return operations;
+        });
+    }
+
+    private static ParsedOperation readTransfer(JsonInput in, Schema schema) throws IOException {
+        Fields fields = new Fields();
+        try {
+            in.readObject(schema, fields);
+        } catch (FieldException e) {
+            in.skipValue();
+            return createRefusal(fields.id, e.getMessage());
+        }
+        TransferId id = Objects.requireNonNull(fields.id);
+        return new ParsedOperation.Valid(
+                new Transfer(id, fields.legs, fields.conditions, fields.reference, fields.expiresAt), fields.atMicros);
+    }
+
+    private static ParsedOperation readOpening(JsonInput in) throws IOException {
+        Fields fields = new Fields();
+        try {
+            in.readObject(OPENING, fields);
+        } catch (FieldException e) {
+            in.skipValue();
+            return createRefusal(null, e.getMessage());
+        }
+        long overdraftLimit = Objects.requireNonNullElse(fields.overdraftLimit, 0L);
+        AccountState state = Objects.requireNonNullElse(fields.state, AccountState.OPEN);
+        return new ParsedOperation.Valid(
+                new AccountOpening(fields.ledger, fields.account, fields.amount, overdraftLimit, state), -1);
+    }
+
+    private static Leg readLeg(JsonInput in) throws IOException {
+        Fields fields = new Fields();
+        in.readObject(LEG, fields);
+        return new Leg(fields.ledger, fields.account, fields.amount);
+    }
+
+    private static Condition readCondition(JsonInput in) throws IOException {
+        Fields fields = new Fields();
+        in.readObject(CONDITION, fields);
+        return new Condition(fields.ledger, fields.account, fields.minBalance, fields.maxBalance);
+    }
+
+    private static ParsedOperation createRefusal(@Nullable TransferId id, String message) {
+        return new ParsedOperation.Refused(Result.fromFailure(id, ResultCode.INVALID_TRANSFER, message));
+    }
+
+    /** The fields of any of the objects; a Schema selects the ones that an object may have. */
+    private static final class Fields implements JsonInput.FieldReader {
+        @Nullable
+        TransferId id;
+
+        List<Leg> legs = List.of();
+        List<Condition> conditions = List.of();
+
+        @Nullable
+        String reference;
+
+        @Nullable
+        Instant expiresAt;
+
+        long atMicros = -1;
+        String ledger = "";
+        long account;
+        long amount;
+        long minBalance = Long.MIN_VALUE;
+        long maxBalance = Long.MAX_VALUE;
+
+        @Nullable
+        Long overdraftLimit;
+
+        @Nullable
+        AccountState state;
+
+        @Override
+        public void readField(String name, JsonInput in) throws IOException {
+            switch (name) {
+                case "id" -> id = in.readId();
+                case "legs" -> legs = in.readArray(Operation.MAX_LEGS, OperationJson::readLeg);
+                case "conditions" -> conditions = in.readArray(Operation.MAX_CONDITIONS, OperationJson::readCondition);
+                case "reference" -> reference = in.readString();
+                case "expires_at" -> expiresAt = in.readTime();
+                case "at_us" -> atMicros = in.readNonNegativeLong();
+                case "ledger" -> ledger = in.readString();
+                case "account" -> account = in.readNonNegativeLong();
+                case "amount", "opening_balance" -> amount = in.readLong();
+                case "min_balance" -> minBalance = in.readLong();
+                case "max_balance" -> maxBalance = in.readLong();
+                case "overdraft_limit" -> overdraftLimit = in.readNonNegativeLong();
+                case "state" -> state = in.readParsedString(AccountState::parse);
+                default -> throw new IllegalStateException("no reader for field name=" + name);
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package com.hexmoor.protocol.model;
+
+import com.hexmoor.protocol.frame.TokenRole;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A token.
+ *
+ * @param scope empty for an unscoped token
+ * @param secret present only in the reply to the token's creation
+ */
+public record AccessToken(
+        String id,
+        String principal,
+        TokenRole role,
+        List<AccountRange> scope,
+        @Nullable String secret) {
+    @Override
+    public String toString() {
+        return "AccessToken[id=" + id + ", principal=" + principal + ", role=" + role + ", scope=" + scope + "]";
+    }
+}
