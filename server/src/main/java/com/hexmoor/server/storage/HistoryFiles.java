@@ -203,7 +203,12 @@ final class HistoryFiles {
             if (!handles.containsKey(location / segmentBytes) && !disk.exists(getPath(location, SEGMENT_SUFFIX))) {
                 return 0;
             }
-            handle = acquire(location);
+            try {
+                handle = acquire(location);
+            } catch (CorruptDataException damagedHeader) {
+                // A read ahead must still return the valid records of the previous segment.
+                return 0;
+            }
         }
         try {
             return reader.applyAsInt(handle.file);

@@ -1,0 +1,64 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.HistoryScanner;
+import java.math.BigInteger;
+import java.util.List;
+
+/** The count and exact sum of the balances in one capture, from which the totals at any earlier position follow. */
+final class CapturedTotals implements AccountVisitor {
+    /** A count and a 128-bit sum. */
+    private static final class Sum {
+        long count;
+        long high;
+        long low;
+
+        void add(long value) {
+            count++;
+            low += value;
+            high += (value >> 63) + (Long.compareUnsigned(low, value) < 0 ? 1 : 0);
+        }
+
+        BigInteger toBigInteger() {
+            return BigInteger.valueOf(high + (low >>> 63)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
+        }
+    }
+
+    private final int ledger;
+    private final BigInteger issued;
+    private final long issuedPosition;
+    private final Sum balances = new Sum();
+
+    CapturedTotals(int ledger, BigInteger issued, long issuedPosition) {
+        this.ledger = ledger;
+        this.issued = issued;
+        this.issuedPosition = issuedPosition;
+    }
+
+    @Override
+    public void visitAccount(long number, long balance, long overdraftLimit, int state) {
+        balances.add(balance);
+    }
+
+    /** Returns the totals at position. A transfer's legs on a ledger sum to zero, so only openings are undone. */
+    Reply computeTotals(HistoryScanner scanner, long position, long capturedPosition) {
+        var capturedOpenings = new Sum();
+        var issuedOpenings = new Sum();
+        UndoLog.visitAppliedOperations(scanner, position, capturedPosition, (record, operation) -> {
+            if (operation.type == Operation.OPEN_ACCOUNT) {
+                capturedOpenings.add(operation.openingBalance);
+                if (record.position <= issuedPosition) {
+                    issuedOpenings.add(operation.openingBalance);
+                }
+            }
+        });
+        var total = new Reply.LedgerTotal(
+                ledger,
+                balances.count - capturedOpenings.count,
+                balances.toBigInteger().subtract(capturedOpenings.toBigInteger()),
+                issued.subtract(issuedOpenings.toBigInteger()));
+        return new Reply.Totals(position, List.of(total));
+    }
+}

@@ -1,0 +1,74 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.MessageType;
+import java.util.function.Supplier;
+
+/** A query that a replica has received, and the way back to its gateway. */
+final class PendingQuery {
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+    final Query query;
+    final long receivedNanos;
+    final long deadlineNanos;
+    /** Whether the replica has reached the query's position and is computing the answer. */
+    boolean isStarted;
+
+    private final Link link;
+    private final long requestId;
+    /** Volatile so that a queued background task can skip an abandoned query. */
+    private volatile boolean isFinished;
+
+    PendingQuery(Link link, long requestId, Query query, long receivedNanos, long deadlineNanos) {
+        this.link = link;
+        this.requestId = requestId;
+        this.query = query;
+        this.receivedNanos = receivedNanos;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    boolean isFinished() {
+        return isFinished;
+    }
+
+    boolean isLinkOpen() {
+        return link.isOpen();
+    }
+
+    /** Returns the message with the answer, which is not computed if the query has finished. Any thread may call it. */
+    ByteWriter encodeAnswer(Supplier<Reply> answer) {
+        ByteWriter message = createMessage();
+        if (!isFinished) {
+            answer.get().encode(message);
+        }
+        return message;
+    }
+
+    /** Sends message unless the query has already finished. */
+    void finish(ByteWriter message) {
+        if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            fail(ErrorCode.OVERLOADED, "the gateway has not read queuedBytes=" + link.getQueuedBytes());
+        } else if (!isFinished) {
+            isFinished = true;
+            link.send(message);
+        }
+    }
+
+    void fail(ErrorCode code, String text) {
+        if (!isFinished) {
+            link.send(encodeAnswer(() -> new Reply.Failure(code, text)));
+            isFinished = true;
+        }
+    }
+
+    void sendProgress() {
+        link.send(createMessage());
+    }
+
+    private ByteWriter createMessage() {
+        return new ByteWriter().writeByte(MessageType.QUERY_REPLY).writeVarint(requestId);
+    }
+}

@@ -1,0 +1,102 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.ScopeRange;
+import java.util.List;
+
+/**
+ * What a gateway asks of one replica. Answers use the client protocol's encoding.
+ *
+ * <pre>
+ * QUERY:       varint ledger, varint request id, varint timeout in milliseconds, kind byte, the fields in order
+ * QUERY_REPLY: varint request id, then a Reply; or no Reply, which says that the replica is computing the answer
+ * </pre>
+ */
+sealed interface Query {
+    /** The position that the replica must reach before it answers. */
+    long position();
+
+    void encode(ByteWriter out);
+
+    static Query decode(ByteReader in) {
+        int kind = in.readByte();
+        long position = in.readVarint();
+        return switch (kind) {
+            case Lookup.KIND -> new Lookup(position, in.readVarint(), in.readLong(), in.readLong());
+            case Statement.KIND ->
+                new Statement(
+                        position,
+                        in.readVarint(),
+                        in.readSignedVarint(),
+                        in.readSignedVarint(),
+                        StatementCursor.decode(in),
+                        in.readVarintAsInt());
+            case Accounts.KIND -> new Accounts(position, ScopeRange.decodeList(in), in.readVarintAsInt());
+            case Totals.KIND -> new Totals(position);
+            case Log.KIND -> new Log(position, in.readVarint());
+            default -> throw new MalformedDataException("unknown query kind=" + kind);
+        };
+    }
+
+    /** The operation that claimed an id, as of position or later. */
+    record Lookup(long position, long principal, long idHigh, long idLow) implements Query {
+        private static final int KIND = 1;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position).writeVarint(principal);
+            out.writeLong(idHigh).writeLong(idLow);
+        }
+    }
+
+    /** An account's entries after cursor with times in [fromTimeMillis, toTimeMillis), as of position or later. */
+    record Statement(
+            long position, long account, long fromTimeMillis, long toTimeMillis, StatementCursor cursor, int limit)
+            implements Query {
+        private static final int KIND = 2;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position).writeVarint(account);
+            out.writeSignedVarint(fromTimeMillis).writeSignedVarint(toTimeMillis);
+            cursor.encode(out);
+            out.writeVarint(limit);
+        }
+    }
+
+    /** The first accounts in ranges, which ascend and do not overlap, at exactly position. */
+    record Accounts(long position, List<ScopeRange> ranges, int limit) implements Query {
+        private static final int KIND = 3;
+
+        @Override
+        public void encode(ByteWriter out) {
+            ScopeRange.encodeList(ranges, out.writeByte(KIND).writeVarint(position));
+            out.writeVarint(limit);
+        }
+    }
+
+    /** The ledger's totals at exactly position. */
+    record Totals(long position) implements Query {
+        private static final int KIND = 4;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position);
+        }
+    }
+
+    /**
+     * The operations from fromPosition through position whose first participant is this ledger, so that each is sent
+     * by one ledger only. The answer's position says how far it is complete, which is at least fromPosition.
+     */
+    record Log(long position, long fromPosition) implements Query {
+        private static final int KIND = 5;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position).writeVarint(fromPosition);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The background queues that all replicas of a node share, which bounds the CPU and working memory of queries however
+ * many ledgers the node hosts. Long tasks have their own queues, so that they do not delay pages.
+ */
+public final class QueryQueues {
+    private static final int MAX_PAGE_QUEUES = 4;
+
+    final BackgroundQueue statementQueue;
+    final BackgroundQueue snapshotQueue;
+
+    private final List<BackgroundQueue> pageQueues;
+    private int pageQueueIndex;
+
+    public QueryQueues(NodeRuntime runtime) {
+        statementQueue = runtime.createBackgroundQueue("query-statement");
+        snapshotQueue = runtime.createBackgroundQueue("query-snapshot");
+        pageQueues = Stream.generate(() -> runtime.createBackgroundQueue("query-page"))
+                .limit(Math.min(MAX_PAGE_QUEUES, runtime.getWorkers().getWorkerCount()))
+                .toList();
+    }
+
+    BackgroundQueue choosePageQueue() {
+        pageQueueIndex = (pageQueueIndex + 1) % pageQueues.size();
+        return pageQueues.get(pageQueueIndex);
+    }
+}

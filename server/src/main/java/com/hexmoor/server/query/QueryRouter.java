@@ -1,0 +1,187 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one query answered by some replica of its ledger. It adds the next replica after a refusal, a closed link or
+ * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica.
+ */
+final class QueryRouter {
+    private static final long HEDGE_DELAY_NANOS = 100_000_000;
+    private static final long CHECK_INTERVAL_NANOS = 10_000_000;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+    private static final class Call {
+        final int ledger;
+        final Query query;
+        final long deadlineNanos;
+        final Consumer<Reply> onReply;
+        final ArrayDeque<NodeConfig> untriedNodes;
+        final boolean hasAlternatives;
+        final List<Link> pendingLinks = new ArrayList<>(1);
+        long hedgeNanos;
+        Reply.@Nullable Failure refusal;
+
+        Call(int ledger, Query query, long deadlineNanos, Consumer<Reply> onReply, List<NodeConfig> nodes) {
+            this.ledger = ledger;
+            this.query = query;
+            this.deadlineNanos = deadlineNanos;
+            this.onReply = onReply;
+            this.untriedNodes = new ArrayDeque<>(nodes);
+            this.hasAlternatives = nodes.size() > 1;
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final Supplier<@Nullable ClusterHealth> health;
+    private final PeerLinks links;
+    private final List<List<NodeConfig>> replicasByLedger = new ArrayList<>();
+    /** By ledger, the node that answered last: it is responsive and holds the cached snapshot. */
+    private final int[] preferredNodes;
+
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final ByteWriter message = new ByteWriter();
+    private long lastRequestId;
+    private long nextCheckNanos;
+
+    QueryRouter(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
+        this.runtime = runtime;
+        this.health = health;
+        links = new PeerLinks(runtime);
+        ClusterConfig cluster = runtime.getCluster();
+        cluster.ledgers().forEach(code -> replicasByLedger.add(new ArrayList<>()));
+        for (NodeConfig node : cluster.nodes()) {
+            node.ledgers().forEach(ledger -> replicasByLedger.get(ledger).add(node));
+        }
+        preferredNodes = new int[replicasByLedger.size()];
+        Arrays.fill(preferredNodes, -1);
+    }
+
+    int getCallCount() {
+        return calls.size();
+    }
+
+    /** Calls onReply once, possibly before returning. An empty nodeId allows any replica. */
+    void send(int ledger, String nodeId, Query query, long deadlineNanos, Consumer<Reply> onReply) {
+        List<NodeConfig> nodes = rankReplicas(ledger).stream()
+                .filter(node -> nodeId.isEmpty() || node.id().equals(nodeId))
+                .toList();
+        if (nodes.isEmpty()) {
+            onReply.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST, "node=" + nodeId + " hosts no replica of ledger=" + getCode(ledger)));
+            return;
+        }
+        var call = new Call(ledger, query, deadlineNanos, onReply, nodes);
+        calls.put(++lastRequestId, call);
+        tryNextReplica(lastRequestId, call);
+    }
+
+    void onReply(Link link, ByteReader in) {
+        long requestId = in.readVarint();
+        Call call = calls.get(requestId);
+        if (call == null) {
+            return;
+        }
+        if (!in.hasRemaining()) {
+            call.hedgeNanos = runtime.getNanoTime() + HEDGE_DELAY_NANOS;
+            return;
+        }
+        Reply reply = Reply.decode(in);
+        if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
+            call.refusal = failure;
+            call.pendingLinks.remove(link);
+            tryNextReplica(requestId, call);
+            return;
+        }
+        if (call.hasAlternatives
+                && runtime.getCluster().nodes().get(link.getPeer()).role() == Role.LEDGER) {
+            preferredNodes[call.ledger] = link.getPeer();
+        }
+        complete(requestId, call, reply);
+    }
+
+    long doWork(long nowNanos) {
+        if (!calls.isEmpty() && nowNanos >= nextCheckNanos) {
+            nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+            new LinkedHashMap<>(calls).forEach((requestId, call) -> checkCall(requestId, call, nowNanos));
+        }
+        return calls.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
+    }
+
+    private void checkCall(long requestId, Call call, long nowNanos) {
+        if (nowNanos >= call.deadlineNanos) {
+            String text = "no replica of ledger=%s answered for position=%d before the timeout"
+                    .formatted(getCode(call.ledger), call.query.position());
+            complete(requestId, call, new Reply.Failure(ErrorCode.TIMEOUT, text));
+        } else if (call.pendingLinks.removeIf(link -> !link.isOpen()) || nowNanos >= call.hedgeNanos) {
+            tryNextReplica(requestId, call);
+        }
+    }
+
+    private void tryNextReplica(long requestId, Call call) {
+        long nowNanos = runtime.getNanoTime();
+        call.hedgeNanos = nowNanos + HEDGE_DELAY_NANOS;
+        while (!call.untriedNodes.isEmpty()) {
+            Link link = links.getLink(call.untriedNodes.remove().index());
+            if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+                message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger);
+                message.writeVarint(requestId).writeVarint(Math.max(0, call.deadlineNanos - nowNanos) / 1_000_000 + 1);
+                call.query.encode(message);
+                link.send(message);
+                call.pendingLinks.add(link);
+                return;
+            }
+        }
+        if (call.pendingLinks.isEmpty()) {
+            String text = "no requested replica of ledger=" + getCode(call.ledger) + " is reachable";
+            complete(
+                    requestId,
+                    call,
+                    call.refusal != null ? call.refusal : new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, text));
+        }
+    }
+
+    private void complete(long requestId, Call call, Reply reply) {
+        calls.remove(requestId);
+        call.onReply.accept(reply);
+    }
+
+    private List<NodeConfig> rankReplicas(int ledger) {
+        ClusterHealth view = health.get();
+        List<Integer> liveNodes = view == null || ledger >= view.ledgers().size()
+                ? List.of()
+                : view.ledgers().get(ledger).liveNodes();
+        int zone = runtime.getSelf().zone();
+        return replicasByLedger.get(ledger).stream()
+                .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))
+                        .thenComparing(node -> node.index() != preferredNodes[ledger])
+                        .thenComparing(node -> node.role() == Role.STANDBY)
+                        .thenComparing(node -> Math.floorMod(node.zone() - zone, ClusterConfig.ZONE_COUNT)))
+                .toList();
+    }
+
+    private String getCode(int ledger) {
+        return runtime.getCluster().ledgers().get(ledger);
+    }
+}

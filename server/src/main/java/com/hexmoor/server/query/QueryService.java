@@ -1,0 +1,208 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.ClusterHealth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's side of queries. The caller authorizes each request, checks its ledger index, and resolves its position;
+ * the position fields of the requests are not read. Each method calls onReply exactly once, possibly before it returns.
+ * {@link Reply.Records} come without principal names. Limits outside the allowed range are clamped.
+ */
+public final class QueryService {
+    /** Log pages may be larger than other pages, because each costs a round trip to every ledger. */
+    private static final int MAX_LOG_PAGE_RECORDS = 100_000;
+
+    private static final int MAX_PENDING_LOG_RECORDS = 16 * MAX_LOG_PAGE_RECORDS;
+    private static final int MAX_PENDING_CALLS = 16_384;
+
+    private final NodeRuntime runtime;
+    private final QueryRouter router;
+    private final BackgroundQueue mergeQueue;
+    private final List<Integer> allLedgers;
+    private long pendingLogRecords;
+
+    /** health supplies the gateway's current view, which only orders the replicas. */
+    public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
+        this.runtime = runtime;
+        router = new QueryRouter(runtime, health);
+        mergeQueue = runtime.createBackgroundQueue("query-merge");
+        allLedgers = IntStream.range(0, runtime.getCluster().ledgers().size())
+                .boxed()
+                .toList();
+    }
+
+    /** Answers as of minPosition or later, with the id as claimed by principal. */
+    public void lookupTransfer(
+            long minPosition,
+            Request.LookupTransfer request,
+            long principal,
+            long deadlineNanos,
+            Consumer<Reply> onReply) {
+        var query = new Query.Lookup(minPosition, principal, request.idHigh(), request.idLow());
+        send(request.ledger(), "", query, deadlineNanos, onReply);
+    }
+
+    /** Answers as of minPosition or later. */
+    public void readStatement(
+            long minPosition, Request.ReadStatement request, long deadlineNanos, Consumer<Reply> onReply) {
+        StatementCursor cursor = StatementCursor.parseText(request.cursor(), request.ledger(), request.account());
+        if (cursor == null) {
+            onReply.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST, "cursor was not returned for account=" + request.account()));
+            return;
+        }
+        var query = new Query.Statement(
+                Math.max(minPosition, cursor.position()),
+                request.account(),
+                request.fromTimeMillis(),
+                request.toTimeMillis(),
+                cursor,
+                Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS));
+        send(request.ledger(), "", query, deadlineNanos, onReply);
+    }
+
+    /** Answers at exactly position, with only the accounts in scope; an empty scope allows all. */
+    public void listAccounts(
+            long position,
+            Request.ListAccounts request,
+            List<ScopeRange> scope,
+            long deadlineNanos,
+            Consumer<Reply> onReply) {
+        var query = new Query.Accounts(
+                position,
+                selectRanges(scope, request.ledger(), request.firstAccount()),
+                Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS));
+        send(request.ledger(), request.nodeId(), query, deadlineNanos, onReply);
+    }
+
+    /** Answers at exactly position. With a node id, ALL_LEDGERS means the ledgers that the node hosts. */
+    public void readTotals(long position, Request.ReadTotals request, long deadlineNanos, Consumer<Reply> onReply) {
+        List<Integer> ledgers = request.ledger() != Request.ALL_LEDGERS
+                ? List.of(request.ledger())
+                : runtime.getCluster().nodes().stream()
+                        .filter(node -> node.id().equals(request.nodeId())
+                                && !node.ledgers().isEmpty())
+                        .map(node -> node.ledgers().stream().sorted().toList())
+                        .findFirst()
+                        .orElse(allLedgers);
+        sendToAll(ledgers, request.nodeId(), new Query.Totals(position), deadlineNanos, onReply, replies -> {
+            List<Reply.LedgerTotal> totals = replies.stream()
+                    .flatMap(reply -> ((Reply.Totals) reply).ledgers().stream())
+                    .toList();
+            onReply.accept(new Reply.Totals(position, totals));
+        });
+    }
+
+    /** Answers with a page of the published order, which is known to be committed through endPosition. */
+    public void readLog(long endPosition, Request.ReadLog request, long deadlineNanos, Consumer<Reply> onReply) {
+        long fromPosition = Math.max(1, request.fromPosition());
+        if (fromPosition > endPosition) {
+            onReply.accept(new Reply.Records(endPosition, List.of(), new RecordPage.Builder().buildPage()));
+            return;
+        }
+        long recordCount =
+                Math.min(Math.clamp(request.limit(), 1, MAX_LOG_PAGE_RECORDS), endPosition - fromPosition + 1);
+        if (pendingLogRecords + recordCount > MAX_PENDING_LOG_RECORDS) {
+            onReply.accept(new Reply.Failure(
+                    ErrorCode.OVERLOADED, "the gateway is already reading recordCount=" + pendingLogRecords));
+            return;
+        }
+        pendingLogRecords += recordCount;
+        Consumer<Reply> onFinished = reply -> {
+            pendingLogRecords -= recordCount;
+            onReply.accept(reply);
+        };
+        var query = new Query.Log(fromPosition + recordCount - 1, fromPosition);
+        sendToAll(
+                allLedgers,
+                "",
+                query,
+                deadlineNanos,
+                onFinished,
+                replies ->
+                        mergeQueue.compute(() -> LogPages.mergePages(replies, fromPosition, endPosition), onFinished));
+    }
+
+    /** Handles a QUERY_REPLY message after its type byte. */
+    public void onReply(Link link, ByteReader message) {
+        router.onReply(link, message);
+    }
+
+    /** Handles closed links, hedging and deadlines, and returns when to call again. */
+    public long doWork(long nowNanos) {
+        return router.doWork(nowNanos);
+    }
+
+    private void send(int ledger, String nodeId, Query query, long deadlineNanos, Consumer<Reply> onReply) {
+        sendToAll(
+                List.of(ledger), nodeId, query, deadlineNanos, onReply, replies -> onReply.accept(replies.getFirst()));
+    }
+
+    /** Calls onFailure with the first failure, or else onAnswers with the answers in the order of ledgers. */
+    private void sendToAll(
+            List<Integer> ledgers,
+            String nodeId,
+            Query query,
+            long deadlineNanos,
+            Consumer<Reply> onFailure,
+            Consumer<List<Reply>> onAnswers) {
+        if (router.getCallCount() + ledgers.size() > MAX_PENDING_CALLS) {
+            onFailure.accept(new Reply.Failure(
+                    ErrorCode.OVERLOADED, "the gateway has pendingQueryCount=" + router.getCallCount()));
+            return;
+        }
+        var answers = new Reply[ledgers.size()];
+        var progress = new Object() {
+            int answerCount;
+            boolean hasFailed;
+        };
+        for (int index = 0; index < answers.length && !progress.hasFailed; index++) {
+            int answerIndex = index;
+            router.send(ledgers.get(index), nodeId, query, deadlineNanos, reply -> {
+                if (progress.hasFailed) {
+                    return;
+                }
+                answers[answerIndex] = reply;
+                if (reply instanceof Reply.Failure) {
+                    progress.hasFailed = true;
+                    onFailure.accept(reply);
+                } else if (++progress.answerCount == answers.length) {
+                    onAnswers.accept(Arrays.asList(answers));
+                }
+            });
+        }
+    }
+
+    /** Returns the parts of scope on ledger from firstAccount on, in ascending order and without overlap. */
+    private static List<ScopeRange> selectRanges(List<ScopeRange> scope, int ledger, long firstAccount) {
+        var sorted = new ArrayList<>(scope.isEmpty() ? List.of(new ScopeRange(ledger, 0, Long.MAX_VALUE)) : scope);
+        sorted.sort(Comparator.comparingLong(ScopeRange::firstAccount));
+        var ranges = new ArrayList<ScopeRange>();
+        long coveredAccount = Math.max(0, firstAccount) - 1;
+        for (ScopeRange range : sorted) {
+            if (range.ledger() == ledger && range.lastAccount() > coveredAccount) {
+                ranges.add(new ScopeRange(
+                        ledger, Math.max(range.firstAccount(), coveredAccount + 1), range.lastAccount()));
+                coveredAccount = range.lastAccount();
+            }
+        }
+        return ranges;
+    }
+}

@@ -1,0 +1,32 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.HistoryRecord;
+
+/** Decodes history records at or below the decided position. */
+final class RecordDecoder {
+    final Operation operation = new Operation();
+
+    private final ByteReader in = new ByteReader();
+
+    static int getDecidedOutcome(HistoryRecord record) {
+        if (record.outcome == Outcome.UNDECIDED) {
+            throw new CorruptDataException("history has no outcome for decided position=" + record.position);
+        }
+        return record.outcome;
+    }
+
+    /** Decodes record into operation if it changed the ledger: it committed, and not as a duplicate. */
+    boolean decodeIfApplied(HistoryRecord record) {
+        if (record.isMark() || getDecidedOutcome(record) != Outcome.COMMITTED) {
+            return false;
+        }
+        in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
+        OperationCodec.decode(in, operation);
+        return true;
+    }
+}

@@ -1,0 +1,170 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.storage.HistoryScanner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Answers one replica's queries. Each waits for its position here, and all but a lookup then run in the background. */
+public final class ReplicaQueries {
+    private static final int MAX_PENDING_QUERIES = 256;
+    private static final long CHECK_INTERVAL_NANOS = 5_000_000;
+    private static final long PROGRESS_INTERVAL_NANOS = 30_000_000;
+    /** After this wait, a log page ends before the first undecided operation. */
+    private static final long FULL_LOG_PAGE_WAIT_NANOS = 200_000_000;
+
+    private final NodeRuntime runtime;
+    private final ReplicaView view;
+    private final QueryQueues queues;
+    private final DecidedHistory history;
+    private final SnapshotQueries snapshots;
+    private final List<PendingQuery> pendingQueries = new ArrayList<>();
+    private final HistoryRecord record = new HistoryRecord();
+    private long nextCheckNanos;
+    private long nextProgressNanos;
+
+    /** Creates the queries of a replica that has background queues of its own. */
+    public ReplicaQueries(NodeRuntime runtime, ReplicaView view) {
+        this(runtime, view, new QueryQueues(runtime));
+    }
+
+    public ReplicaQueries(NodeRuntime runtime, ReplicaView view, QueryQueues queues) {
+        this.runtime = runtime;
+        this.view = view;
+        this.queues = queues;
+        history = new DecidedHistory(view);
+        snapshots = new SnapshotQueries(view, history, queues);
+    }
+
+    /** Accepts a QUERY message after its ledger; {@link #doWork} starts it. */
+    public void onQuery(Link link, ByteReader message) {
+        long requestId = message.readVarint();
+        long nowNanos = runtime.getNanoTime();
+        long deadlineNanos = nowNanos + message.readVarint() * 1_000_000;
+        var pending = new PendingQuery(link, requestId, Query.decode(message), nowNanos, deadlineNanos);
+        if (pendingQueries.size() < MAX_PENDING_QUERIES) {
+            pendingQueries.add(pending);
+        } else {
+            pending.fail(ErrorCode.OVERLOADED, describeReplica() + " has pendingQueryCount=" + MAX_PENDING_QUERIES);
+        }
+    }
+
+    /** Returns when to call again. It throws CorruptDataException if a lookup reads a damaged record. */
+    public long doWork(long nowNanos) {
+        if (pendingQueries.isEmpty()) {
+            return snapshots.doWork(nowNanos);
+        }
+        boolean isCheckDue = nowNanos >= nextCheckNanos;
+        boolean isProgressDue = nowNanos >= nextProgressNanos;
+        for (PendingQuery pending : pendingQueries) {
+            if (pending.isFinished()) {
+                continue;
+            }
+            if (nowNanos >= pending.deadlineNanos || !pending.isLinkOpen()) {
+                String text = "%s has decidedPosition=%d and did not answer for position=%d before the timeout"
+                        .formatted(describeReplica(), view.getDecidedPosition(), pending.query.position());
+                pending.fail(ErrorCode.TIMEOUT, text);
+            } else if (!pending.isStarted) {
+                pending.isStarted = tryStart(pending, nowNanos);
+            } else if (pending.query instanceof Query.Lookup lookup) {
+                if (isCheckDue) {
+                    answerLookup(pending, lookup);
+                }
+            } else if (isProgressDue && isComputing(pending, nowNanos)) {
+                pending.sendProgress();
+            }
+        }
+        pendingQueries.removeIf(PendingQuery::isFinished);
+        nextCheckNanos = isCheckDue ? nowNanos + CHECK_INTERVAL_NANOS : nextCheckNanos;
+        nextProgressNanos = isProgressDue ? nowNanos + PROGRESS_INTERVAL_NANOS : nextProgressNanos;
+        return Math.min(snapshots.doWork(nowNanos), nextCheckNanos);
+    }
+
+    /** Refuses the pending queries, so that their gateways ask another replica. */
+    public void close() {
+        pendingQueries.forEach(
+                pending -> pending.fail(ErrorCode.LEDGER_UNAVAILABLE, describeReplica() + " has closed"));
+        pendingQueries.clear();
+    }
+
+    private boolean isComputing(PendingQuery pending, long nowNanos) {
+        boolean needsCapture = pending.query instanceof Query.Totals || pending.query instanceof Query.Accounts;
+        return nowNanos - pending.receivedNanos >= PROGRESS_INTERVAL_NANOS
+                && !(needsCapture && snapshots.isWaitingForDecisions());
+    }
+
+    private boolean tryStart(PendingQuery pending, long nowNanos) {
+        long decidedPosition = view.getDecidedPosition();
+        long position = pending.query.position();
+        boolean isReady = switch (pending.query) {
+            case Query.Lookup _ -> view.getExecutedPosition() >= position;
+            case Query.Log log
+            when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
+            default -> decidedPosition >= position;
+        };
+        if (!isReady) {
+            return false;
+        }
+        int ledger = view.getLedger();
+        switch (pending.query) {
+            case Query.Lookup lookup -> answerLookup(pending, lookup);
+            case Query.Statement statement ->
+                answerInBackground(
+                        pending,
+                        decidedPosition,
+                        queues.statementQueue,
+                        scanner -> new StatementReader(scanner, ledger, statement, decidedPosition).readPage());
+            case Query.Log log -> {
+                long toPosition = Math.min(position, decidedPosition);
+                answerInBackground(
+                        pending,
+                        toPosition,
+                        queues.choosePageQueue(),
+                        scanner -> LogPages.readPart(scanner, ledger, log.fromPosition(), toPosition));
+            }
+            case Query.Accounts _, Query.Totals _ -> snapshots.add(pending);
+        }
+        return true;
+    }
+
+    private void answerInBackground(
+            PendingQuery pending, long position, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
+        history.scan(position, queue, scanner -> pending.encodeAnswer(() -> reader.apply(scanner)), pending::finish);
+    }
+
+    /** Answers unless the operation is still undecided. */
+    private void answerLookup(PendingQuery pending, Query.Lookup lookup) {
+        long location = view.findLocation(lookup.principal(), lookup.idHigh(), lookup.idLow());
+        if (location < 0) {
+            pending.fail(ErrorCode.NOT_FOUND, "the principal has not used this id on ledger=" + getLedgerCode());
+            return;
+        }
+        view.getHistory().read(location, record);
+        if (record.position > view.getDecidedPosition() && record.outcome == Outcome.UNDECIDED) {
+            return;
+        }
+        RecordDecoder.getDecidedOutcome(record);
+        var page = new RecordPage.Builder();
+        LogPages.addRecord(record, 0, page);
+        long position = Math.max(lookup.position(), record.position);
+        pending.finish(pending.encodeAnswer(() -> new Reply.Records(position, List.of(), page.buildPage())));
+    }
+
+    private String describeReplica() {
+        return "the replica of ledger=" + getLedgerCode() + " on node="
+                + runtime.getSelf().id();
+    }
+
+    private String getLedgerCode() {
+        return runtime.getCluster().ledgers().get(view.getLedger());
+    }
+}
