@@ -1,5 +1,7 @@
 package com.hexmoor.server;
 
+import com.hexmoor.server.ledger.LedgerNode;
+import com.hexmoor.server.relay.RelayNode;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 
@@ -11,9 +13,9 @@ public final class NodeFactory {
         return switch (runtime.getSelf().role()) {
             case SEQUENCER -> failUnregistered("SequencerNode");
 
-            case RELAY -> failUnregistered("RelayNode");
+            case RELAY -> new RelayNode(runtime);
 
-            case LEDGER, STANDBY -> failUnregistered("LedgerNode");
+            case LEDGER, STANDBY -> new LedgerNode(runtime);
 
             case GATEWAY -> failUnregistered("GatewayNode");
         };

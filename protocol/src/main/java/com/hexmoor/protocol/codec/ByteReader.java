@@ -107,6 +107,12 @@ public final class ByteReader {
         return count;
     }
 
+    /** Reads a varint length, and returns a new reader of that many following bytes without copying them. */
+    public ByteReader readSection() {
+        int length = readCount();
+        return new ByteReader(bytes).wrap(bytes, skip(length), length);
+    }
+
     public byte[] readSizedBytes() {
         int start = skip(readCount());
         return Arrays.copyOfRange(bytes, start, offset);

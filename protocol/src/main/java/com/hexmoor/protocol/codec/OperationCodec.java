@@ -77,6 +77,33 @@ public final class OperationCodec {
         return count;
     }
 
+    /** Returns the counts of an operation's participants, legs and conditions, packed into an int. */
+    public static int getShape(Operation operation) {
+        return packShape(operation.participantCount, operation.legCount, operation.conditionCount);
+    }
+
+    /** Reads the shape of a transfer on several ledgers, directly after {@link #decodeParticipants}. */
+    public static int decodeShape(ByteReader in, int participantCount) {
+        in.skip(2 * Long.BYTES);
+        return packShape(participantCount, in.readByte(), in.readByte() & CONDITION_COUNT_MASK);
+    }
+
+    public static int getParticipantCount(int shape) {
+        return shape & 0x3F;
+    }
+
+    public static int getLegCount(int shape) {
+        return shape >> 6 & 0x7F;
+    }
+
+    public static int getConditionCount(int shape) {
+        return shape >> 13;
+    }
+
+    private static int packShape(int participantCount, int legCount, int conditionCount) {
+        return participantCount | legCount << 6 | conditionCount << 13;
+    }
+
     private static void decodeAdministration(int tag, int ledger, ByteReader in, Operation operation) {
         operation.resetTransfer(0, 0);
         operation.type = tag;

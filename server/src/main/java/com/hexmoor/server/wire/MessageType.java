@@ -56,7 +56,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger, varint afterPosition. */
     public static final int FETCH_HISTORY = 65;
 
-    /** Reply to FETCH_HISTORY: varint ledger, then history records. */
+    /** Reply to FETCH_HISTORY: varint ledger, varint afterPosition, then history records. */
     public static final int HISTORY = 66;
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */

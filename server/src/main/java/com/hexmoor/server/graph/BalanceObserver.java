@@ -1,0 +1,7 @@
+package com.hexmoor.server.graph;
+
+/** Receives an account's exact state at the position at which it was requested. */
+@FunctionalInterface
+public interface BalanceObserver {
+    void onBalance(long token, long account, long balance, long overdraftLimit, int state);
+}

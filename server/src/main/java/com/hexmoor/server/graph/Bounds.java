@@ -1,0 +1,58 @@
+package com.hexmoor.server.graph;
+
+/**
+ * The lowest and highest balance that a set of undecided amounts allows.
+ *
+ * <p>Both are kept modulo 2^64. The true balance always fits in 64 bits, so the pair is a true interval whenever it
+ * is narrower than 2^63 and does not span the wrap-around; otherwise it says nothing.
+ */
+final class Bounds {
+    private static final long MAX_WIDTH = 1L << 30;
+
+    private long low;
+    private long high;
+
+    /** The undecided magnitudes in units of 2^32, each rounded up, so that this sum cannot wrap. */
+    private long width;
+
+    void reset(long balance) {
+        low = balance;
+        high = balance;
+        width = 0;
+    }
+
+    void copyFrom(Bounds other) {
+        low = other.low;
+        high = other.high;
+        width = other.width;
+    }
+
+    void addCommitted(long amount) {
+        low += amount;
+        high += amount;
+    }
+
+    void addUndecided(long amount) {
+        low += Math.min(amount, 0);
+        high += Math.max(amount, 0);
+        width += getWidth(amount);
+    }
+
+    void decide(long amount, boolean committed) {
+        long applied = committed ? amount : 0;
+        low += applied - Math.min(amount, 0);
+        high += applied - Math.max(amount, 0);
+        width -= getWidth(amount);
+    }
+
+    long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
+        if (width == 0 || (!exactOnly && width < MAX_WIDTH && low <= high)) {
+            return LegRead.evaluate(low, high, minimum, maximum, code);
+        }
+        return exactOnly ? LegRead.UNSETTLED : LegRead.evaluate(Long.MIN_VALUE, Long.MAX_VALUE, minimum, maximum, code);
+    }
+
+    private static long getWidth(long amount) {
+        return (Math.abs(amount) + 0xFFFF_FFFFL) >>> 32;
+    }
+}

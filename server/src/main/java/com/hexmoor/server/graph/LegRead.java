@@ -1,0 +1,47 @@
+package com.hexmoor.server.graph;
+
+/**
+ * What one check read, packed into a long: the margin by which the account's balance clears the check (for a debit,
+ * the available funds less the amount), above the code that a negative margin means. Where earlier operations are
+ * undecided, the margin is the bound that settles the check.
+ */
+public final class LegRead {
+    /** The check depends on undecided operations. */
+    public static final long UNSETTLED = Long.MIN_VALUE;
+
+    /** The read of a check that passes and has no minimum, such as a credit or an unclaimed id. */
+    public static final long PASSED = 0;
+
+    private static final int CODE_BITS = 4;
+    private static final long MAX_MARGIN = 1L << 58;
+
+    private LegRead() {}
+
+    /** Returns the read of a check that fails whatever the balance. */
+    public static long encodeFailure(int code) {
+        return -1L << CODE_BITS | code;
+    }
+
+    public static boolean isFailure(long read) {
+        return read < 0 && read != UNSETTLED;
+    }
+
+    public static int getCode(long read) {
+        return (int) read & ((1 << CODE_BITS) - 1);
+    }
+
+    /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */
+    public static long evaluate(long low, long high, long minimum, long maximum, int code) {
+        if (low >= minimum && high <= maximum) {
+            return minimum == Long.MIN_VALUE ? PASSED : saturate(low - minimum) << CODE_BITS;
+        }
+        if (high < minimum) {
+            return -saturate(minimum - high) << CODE_BITS | code;
+        }
+        return low > maximum || minimum > maximum ? encodeFailure(code) : UNSETTLED;
+    }
+
+    private static long saturate(long unsignedMargin) {
+        return Long.compareUnsigned(unsignedMargin, MAX_MARGIN) > 0 ? MAX_MARGIN : unsignedMargin;
+    }
+}

@@ -1,0 +1,239 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.graph.ChainPublisher;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.GraphCodec;
+import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.ResultStream;
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
+final class Executor {
+    /** Small enough that a plan and the cache lines that it prefetches stay in the second-level cache. */
+    private static final int INLINE_PLAN_OPERATIONS = 128;
+
+    private static final int WORKER_PLAN_OPERATIONS = 1024;
+
+    /** A typical record, for estimating an input's operation count from its size. */
+    private static final int TYPICAL_RECORD_BYTES = 40;
+
+    final Accounts accounts;
+    final Decider decider;
+    final DependencyGraph graph;
+    final ChainPublisher publisher;
+
+    /** While positive, everything runs on the node thread. */
+    int inlineHolds;
+
+    private final int ledger;
+    private final History history;
+    private final IdKeys idKeys;
+    private final PlanRunner runner;
+    private final Plan[] plans;
+    private final int parallelThreshold;
+    private final HistoryRecord record = new HistoryRecord();
+    private LogCursor cursor = LogCursor.START;
+    private long markedPosition;
+    private long lastOperationPosition;
+
+    // The input being executed.
+    private boolean inHistory;
+    private boolean parallel;
+    private int planCapacity;
+    private int planIndex;
+
+    Executor(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
+        Settings settings = runtime.getCluster().settings();
+        this.ledger = ledger;
+        this.accounts = accounts;
+        this.history = history;
+        idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
+        decider = new Decider(
+                history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
+        graph = decider.graph;
+        publisher = new ChainPublisher(graph);
+        plans = new Plan[accounts.shards.length];
+        String ledgerCode = runtime.getCluster().ledgers().get(ledger);
+        Arrays.setAll(plans, index -> new Plan(ledger, ledgerCode, idKeys, plans.length));
+        runner = new PlanRunner(runtime.getWorkers(), history, idIndex, accounts.shards, decider, plans[0]);
+        parallelThreshold = settings.getInt("parallel_threshold", 2048);
+    }
+
+    /** Returns the end of the executed input; operations through it may still be undecided. */
+    LogCursor getCursor() {
+        return cursor;
+    }
+
+    long getDecidedPosition() {
+        Decision oldest = graph.getOldest();
+        return oldest == null ? cursor.position() : oldest.position - 1;
+    }
+
+    /** Returns a position after which this ledger has no executed operation. */
+    long getLastOperationPosition() {
+        return lastOperationPosition;
+    }
+
+    long getStateHash() {
+        return accounts.getHash() + decider.outcomeHash.getTotal();
+    }
+
+    long findLocation(long principal, long idHigh, long idLow) {
+        return runner.getIdChecker().findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
+    }
+
+    /** Executes the items of a slice that starts at the cursor. */
+    void executeSlice(ByteReader items, LogCursor end) {
+        startInput(items.getArray(), items.getRemaining(), false);
+        long position = cursor.position();
+        long timeMillis = 0;
+        while (items.hasRemaining()) {
+            long positionDelta = items.readVarint();
+            if (positionDelta == 0) {
+                timeMillis = items.readVarint();
+            } else {
+                position += positionDelta;
+                int length = items.readCount();
+                addOperation(position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
+            }
+        }
+        finishInput(end);
+    }
+
+    /**
+     * Executes history records that start at or before the cursor and end with a mark.
+     *
+     * @param ownLocation the location of bytes[offset] if they come from this replica's history, or else -1
+     */
+    void executeRecords(byte[] bytes, int offset, int length, long ownLocation) {
+        startInput(bytes, length, ownLocation >= 0);
+        LogCursor end = cursor;
+        for (int start = offset, next; start < offset + length; start = next) {
+            next = record.parse(bytes, start);
+            if (record.position <= cursor.position()) {
+                continue;
+            }
+            if (record.isMark()) {
+                end = record.getCursor();
+            } else {
+                long location = inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
+                addOperation(
+                        record.position,
+                        record.timeMillis,
+                        location,
+                        record.outcome,
+                        record.payloadOffset,
+                        record.payloadLength);
+            }
+        }
+        finishInput(end);
+    }
+
+    /** Applies other replicas' reads and outcomes. */
+    void applyResults(ByteReader results) {
+        ResultStream.decode(results, decider);
+        graph.drain();
+    }
+
+    /** Completes the unpublished results with the new reads and, under deferred reads, the new chain links. */
+    void collectPublication(boolean hasAudience) {
+        publisher.publishReads(ledger, decider.results);
+        if (hasAudience && accounts.scheduling == Scheduling.DEFERRED) {
+            publisher.publishChains(decider.results);
+        }
+    }
+
+    /** Records the cursor in the history, where input without operations has advanced it. */
+    void markCursor() {
+        if (markedPosition < cursor.position()) {
+            history.appendMark(cursor);
+            markedPosition = cursor.position();
+        }
+    }
+
+    /** Encodes the state that the account tables and the id index do not hold. */
+    void encodeState(ByteWriter out) {
+        cursor.encode(out);
+        out.writeSizedBytes(accounts.getIssued().toByteArray());
+        decider.outcomeHash.encode(out);
+        GraphCodec.encode(graph, out);
+    }
+
+    void restoreState(ByteReader in) {
+        cursor = LogCursor.decode(in);
+        markedPosition = cursor.position();
+        lastOperationPosition = cursor.position();
+        accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
+        decider.outcomeHash.decode(in);
+        GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
+        for (Decision decision = graph.getOldest(); decision != null; decision = decision.getNewer()) {
+            if (decision.originalPosition != 0) {
+                decider.waitForOriginal(decision);
+            } else {
+                history.read(decision.location, record);
+                graph.addOutcome(decision, record.outcome);
+            }
+        }
+        graph.drain();
+    }
+
+    private void startInput(byte[] bytes, int byteCount, boolean replaysOwnHistory) {
+        int estimatedCount = byteCount / TYPICAL_RECORD_BYTES + 1;
+        inHistory = replaysOwnHistory;
+        parallel = plans.length > 1 && inlineHolds == 0 && estimatedCount >= parallelThreshold;
+        planCapacity =
+                parallel ? Math.min(WORKER_PLAN_OPERATIONS, estimatedCount / plans.length + 1) : INLINE_PLAN_OPERATIONS;
+        for (Plan plan : plans) {
+            plan.bytes = bytes;
+        }
+    }
+
+    private void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
+        PlannedOperation operation = plans[planIndex].addOperation();
+        operation.position = position;
+        operation.timeMillis = timeMillis;
+        operation.location = location;
+        operation.knownOutcome = knownOutcome;
+        operation.payloadOffset = offset;
+        operation.payloadLength = length;
+        lastOperationPosition = position;
+        if (plans[planIndex].operationCount == planCapacity && (!parallel || ++planIndex == plans.length)) {
+            runPlans();
+        }
+    }
+
+    private void runPlans() {
+        if (planIndex > 0) {
+            runner.runOnWorkers(plans, inHistory);
+        } else {
+            runner.runInline(plans[0], inHistory);
+        }
+        planIndex = 0;
+        for (Plan plan : plans) {
+            plan.operationCount = 0;
+        }
+    }
+
+    private void finishInput(LogCursor end) {
+        if (plans[0].operationCount > 0) {
+            runPlans();
+        }
+        cursor = end;
+        if (inHistory) {
+            markedPosition = end.position();
+        } else if (lastOperationPosition > markedPosition) {
+            markCursor();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayDeque;
+
+/** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
+final class Inbox {
+    sealed interface Item {
+        int getByteCount();
+    }
+
+    /** live says that the slice comes from a relay, which will also forward the other ledgers' reads. */
+    record SliceItem(ByteReader items, LogCursor end, boolean live, int getByteCount) implements Item {}
+
+    record HistoryItem(byte[] bytes, int offset, int getByteCount) implements Item {}
+
+    record ResultsItem(ByteReader results, int getByteCount) implements Item {}
+
+    record BalancesItem(BalanceReader.Request request, int getByteCount) implements Item {}
+
+    /** Keeps a long run of empty items from growing without bound. */
+    private static final int ITEM_OVERHEAD_BYTES = 256;
+
+    private final ArrayDeque<Item> items = new ArrayDeque<>();
+    private LogCursor cursor = LogCursor.START;
+    private long byteCount;
+
+    /** Returns the end of the received input. */
+    LogCursor getCursor() {
+        return cursor;
+    }
+
+    /** Sets where the input starts, before any is added. */
+    void setCursor(LogCursor start) {
+        cursor = start;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    boolean isEmpty() {
+        return items.isEmpty();
+    }
+
+    /** Adds the slice if it starts at the cursor, and returns whether it does. */
+    boolean addSlice(LogCursor start, LogCursor end, ByteReader sliceItems, boolean live) {
+        if (!start.equals(cursor)) {
+            return false;
+        }
+        cursor = end;
+        add(new SliceItem(sliceItems, end, live, sliceItems.getRemaining()));
+        return true;
+    }
+
+    /** Adds a sibling's records that follow afterPosition, and returns whether they advance the cursor. */
+    boolean addHistory(long afterPosition, ByteReader records) {
+        if (afterPosition > cursor.position() || !records.hasRemaining()) {
+            return false;
+        }
+        var mark = new HistoryRecord();
+        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - History.getRecordBytes(0));
+        if (mark.position <= cursor.position()) {
+            return false;
+        }
+        cursor = mark.getCursor();
+        add(new HistoryItem(records.getArray(), records.getOffset(), records.getRemaining()));
+        return true;
+    }
+
+    void add(Item item) {
+        items.add(item);
+        byteCount += item.getByteCount() + ITEM_OVERHEAD_BYTES;
+    }
+
+    Item remove() {
+        Item item = items.remove();
+        byteCount -= item.getByteCount() + ITEM_OVERHEAD_BYTES;
+        return item;
+    }
+}

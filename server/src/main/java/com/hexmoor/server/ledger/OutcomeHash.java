@@ -1,0 +1,66 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.wire.ReplicaReport;
+import java.util.TreeMap;
+
+/**
+ * An order-independent hash of a ledger's outcomes. It is summed by ranges of positions, so that replicas that decide
+ * in different orders can compare it at the end of any fully decided range.
+ */
+final class OutcomeHash {
+    private final int rangeShift;
+    private final TreeMap<Long, Long> openRanges = new TreeMap<>();
+    private long currentRange;
+    private long currentSum;
+    private long closedSum;
+
+    OutcomeHash(int rangeShift) {
+        this.rangeShift = rangeShift;
+    }
+
+    void addOutcome(long position, int outcome) {
+        long range = position >>> rangeShift;
+        if (range != currentRange) {
+            storeCurrentSum();
+            currentRange = range;
+        }
+        currentSum += IdKeys.mix(position << 14 ^ outcome);
+    }
+
+    /** Returns the hash of every outcome so far. */
+    long getTotal() {
+        return closedSum + currentSum + openRanges.values().stream().mapToLong(sum -> sum).sum();
+    }
+
+    /** Returns the hash of the outcomes before the range that holds the position after decidedPosition. */
+    ReplicaReport.Hash closeRanges(long decidedPosition) {
+        storeCurrentSum();
+        long firstOpenRange = (decidedPosition + 1) >>> rangeShift;
+        while (!openRanges.isEmpty() && openRanges.firstKey() < firstOpenRange) {
+            closedSum += openRanges.pollFirstEntry().getValue();
+        }
+        return new ReplicaReport.Hash(firstOpenRange << rangeShift, false, closedSum);
+    }
+
+    void encode(ByteWriter out) {
+        storeCurrentSum();
+        out.writeLong(closedSum).writeVarint(openRanges.size());
+        openRanges.forEach((range, sum) -> out.writeVarint(range).writeLong(sum));
+    }
+
+    void decode(ByteReader in) {
+        closedSum = in.readLong();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            openRanges.put(in.readVarint(), in.readLong());
+        }
+    }
+
+    private void storeCurrentSum() {
+        if (currentSum != 0) {
+            openRanges.merge(currentRange, currentSum, Long::sum);
+            currentSum = 0;
+        }
+    }
+}

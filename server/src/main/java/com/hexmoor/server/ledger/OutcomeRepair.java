@@ -1,0 +1,157 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.History;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.List;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * The exchange of reads and outcomes directly between replicas. It finishes every operation whose reads a relay did
+ * not deliver, after a restart or a lost link, so relays may forget anything.
+ */
+final class OutcomeRepair {
+    /** How long an operation from a relay's feed waits for the relay before siblings, and then participants, are asked. */
+    static final long DELAY_NANOS = 300_000_000;
+
+    private static final long MIN_INTERVAL_NANOS = 10_000_000;
+    private static final long MAX_INTERVAL_NANOS = 500_000_000;
+    private static final int MAX_LOOKUPS = 64;
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final Executor executor;
+    private final History history;
+    private final PeerLinks peers;
+    private final List<NodeConfig> siblings;
+    private long intervalNanos = MIN_INTERVAL_NANOS;
+    private long lastRoundNanos;
+    private int roundCount;
+    private int lookupCount;
+
+    OutcomeRepair(
+            NodeRuntime runtime,
+            int ledger,
+            Executor executor,
+            History history,
+            PeerLinks peers,
+            List<NodeConfig> siblings) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.executor = executor;
+        this.history = history;
+        this.peers = peers;
+        this.siblings = siblings;
+    }
+
+    long getRoundCount() {
+        return roundCount;
+    }
+
+    long doWork(long nowNanos) {
+        Decision oldest = executor.graph.getOldest();
+        if (oldest == null) {
+            intervalNanos = MIN_INTERVAL_NANOS;
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < oldest.repairNanos) {
+            intervalNanos = MIN_INTERVAL_NANOS;
+            return oldest.repairNanos;
+        }
+        if (nowNanos >= lastRoundNanos + intervalNanos) {
+            lastRoundNanos = nowNanos;
+            // A round costs time in proportion to its size, which the interval keeps to a small share.
+            intervalNanos = Math.clamp(
+                    2 * intervalNanos, Math.min(executor.graph.getUndecidedCount() * 2_000L, MAX_INTERVAL_NANOS), MAX_INTERVAL_NANOS);
+            requestOutcomes(oldest, nowNanos);
+        }
+        return lastRoundNanos + intervalNanos;
+    }
+
+    /** Applies a reply, which may have been requested by another replica on this node. */
+    void onOutcomes(ByteReader results) {
+        long decidedBefore = executor.decider.decidedCount;
+        executor.applyResults(results);
+        if (executor.decider.decidedCount > decidedBefore) {
+            intervalNanos = Math.min(intervalNanos, Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 2_000L));
+        }
+    }
+
+    /** Answers with each operation's outcome, or else with this replica's reads. */
+    void onFetchOutcomes(Link link, ByteReader positions) {
+        if (lookupCount == MAX_LOOKUPS || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            return;
+        }
+        var results = new ResultStream();
+        var decidedPositions = new LongArrayList();
+        for (long position = 0; positions.hasRemaining(); ) {
+            position += positions.readVarint();
+            Decision decision = executor.graph.findDecision(position);
+            if (decision != null) {
+                results.addReads(position, ledger, decision.ownReads.getArray(), 0, decision.ownReads.getLength());
+            } else if (position <= executor.getCursor().position()) {
+                decidedPositions.addLong(position);
+            }
+        }
+        lookupCount++;
+        history.findOutcomes(decidedPositions.toLongArray(), results, () -> {
+            lookupCount--;
+            if (!results.isEmpty()) {
+                var reply = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(ledger);
+                results.drainTo(reply);
+                link.send(reply);
+            }
+        });
+    }
+
+    private void requestOutcomes(Decision oldest, long nowNanos) {
+        var requests = new TreeMap<Integer, Request>();
+        for (Decision decision = oldest;
+                decision != null && decision.repairNanos <= nowNanos;
+                decision = decision.getNewer()) {
+            boolean asksParticipants = decision.repairNanos + DELAY_NANOS <= nowNanos;
+            for (int index = 0; index < decision.participantCount; index++) {
+                int participant = decision.participants[index];
+                if (participant == ledger || asksParticipants) {
+                    requests.computeIfAbsent(participant, Request::new).addPosition(decision.position);
+                }
+            }
+        }
+        roundCount += requests.isEmpty() ? 0 : 1;
+        requests.forEach((target, request) -> {
+            List<NodeConfig> replicas =
+                    target == ledger ? siblings : runtime.getCluster().findReplicas(target);
+            // Two at a time, in rotation, so that one failed replica costs no round.
+            for (int offset = 0; offset < Math.min(2, replicas.size()); offset++) {
+                Link link = peers.getLink(
+                        replicas.get((2 * roundCount + offset) % replicas.size()).index());
+                if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
+                    link.send(request.message);
+                }
+            }
+        });
+    }
+
+    private static final class Request {
+        final ByteWriter message = new ByteWriter();
+        private long lastPosition;
+
+        Request(int ledger) {
+            message.writeByte(MessageType.FETCH_OUTCOMES).writeVarint(ledger);
+        }
+
+        void addPosition(long position) {
+            message.writeVarint(position - lastPosition);
+            lastPosition = position;
+        }
+    }
+}

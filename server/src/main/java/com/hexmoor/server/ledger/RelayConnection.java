@@ -1,0 +1,61 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.MessageType;
+
+/** A ledger node's link to one relay, and what the relay last said. A new link gets a new instance. */
+final class RelayConnection {
+    /** A relay that has not read this much is paused; closing the link bounds the memory. */
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    final NodeConfig relay;
+    final Link link;
+    final long createdNanos;
+    long windowStart;
+
+    private final ByteWriter message = new ByteWriter().writeByte(MessageType.PUBLICATION);
+    private final long silenceTimeoutNanos;
+    private long liveSinceNanos;
+    private long liveUntilNanos;
+
+    RelayConnection(NodeConfig relay, Link link, long nowNanos, long silenceTimeoutNanos) {
+        this.relay = relay;
+        this.link = link;
+        this.createdNanos = nowNanos;
+        this.silenceTimeoutNanos = silenceTimeoutNanos;
+    }
+
+    /** Records a message whose header says whether the relay is following the log. */
+    void onHeard(boolean live, long nowNanos) {
+        if (!isLive(nowNanos)) {
+            liveSinceNanos = nowNanos;
+        }
+        liveUntilNanos = live ? nowNanos + silenceTimeoutNanos : 0;
+    }
+
+    boolean isLive(long nowNanos) {
+        return nowNanos < liveUntilNanos && link.isOpen();
+    }
+
+    /** Returns for how long the relay has been live, or -1. */
+    long getLiveNanos(long nowNanos) {
+        return isLive(nowNanos) ? nowNanos - liveSinceNanos : -1;
+    }
+
+    /** Starts a section of the next message, and returns the writer for its body. */
+    ByteWriter addSection(int kind, int ledger) {
+        return message.writeByte(kind).writeVarint(ledger);
+    }
+
+    void flush() {
+        if (message.getLength() > 1) {
+            link.send(message);
+            message.truncate(1);
+            if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+                link.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.server.runtime.Disk;
+import java.util.List;
+
+/**
+ * Names the directories of a replica. A rebuild starts a new generation and keeps the oldest earlier history until the
+ * new one has caught up, so that a fault on every replica at once destroys nothing.
+ */
+final class ReplicaDirectory {
+    private static final String MARKER_PREFIX = "generation-";
+    private static final String HISTORY = "history";
+    private static final String IDS = "ids";
+    private static final String CHECKPOINTS = "checkpoints";
+
+    private final Disk disk;
+    private final String root;
+    private int generation;
+    private boolean hasEarlierGeneration;
+
+    ReplicaDirectory(Disk disk, String ledgerCode) {
+        this.disk = disk;
+        root = "ledgers/" + ledgerCode;
+        List<Integer> generations = listGenerations();
+        if (generations.isEmpty()) {
+            startGeneration();
+        } else {
+            generation = generations.getLast();
+            hasEarlierGeneration = generations.size() > 1;
+        }
+    }
+
+    String getHistoryDirectory() {
+        return getDirectory(HISTORY, generation);
+    }
+
+    String getIdDirectory() {
+        return getDirectory(IDS, generation);
+    }
+
+    String getCheckpointDirectory() {
+        return getDirectory(CHECKPOINTS, generation);
+    }
+
+    void startGeneration() {
+        List<Integer> earlier = listGenerations();
+        generation++;
+        disk.open(root + "/" + MARKER_PREFIX + generation).close();
+        disk.syncDirectory(root);
+        hasEarlierGeneration = !earlier.isEmpty();
+        earlier.stream().skip(1).forEach(this::deleteGeneration);
+    }
+
+    /** Returns whether earlier generations remain to be deleted, and leaves that to the caller. */
+    boolean takeEarlierGenerations() {
+        boolean result = hasEarlierGeneration;
+        hasEarlierGeneration = false;
+        return result;
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    /** Thread-safe. */
+    void deleteGenerationsBefore(int keptGeneration) {
+        listGenerations().stream().filter(earlier -> earlier < keptGeneration).forEach(this::deleteGeneration);
+    }
+
+    private void deleteGeneration(int deleted) {
+        for (String part : List.of(HISTORY, IDS, CHECKPOINTS)) {
+            String directory = getDirectory(part, deleted);
+            disk.list(directory).forEach(name -> disk.delete(directory + "/" + name));
+        }
+        disk.delete(root + "/" + MARKER_PREFIX + deleted);
+    }
+
+    private List<Integer> listGenerations() {
+        return disk.list(root).stream()
+                .filter(name -> name.startsWith(MARKER_PREFIX))
+                .map(name -> Integer.parseInt(name.substring(MARKER_PREFIX.length())))
+                .sorted()
+                .toList();
+    }
+
+    private String getDirectory(String part, int partGeneration) {
+        return root + "/" + part + "-" + partGeneration;
+    }
+}

@@ -1,0 +1,143 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerLinks;
+import java.lang.System.Logger.Level;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
+final class ReplicaHost {
+    final int ledger;
+    final FeedClient feed;
+
+    private final NodeRuntime runtime;
+    private final PeerLinks peers;
+    private final BackgroundQueue cleanup;
+    private final String code;
+    private final ReplicaDirectory directory;
+    private Replica replica;
+    private long rebuildCount;
+
+    /** The position that the replica had reached when it was first fed; -1 until then. */
+    private long caughtUpPosition = -1;
+
+    ReplicaHost(NodeRuntime runtime, int ledger, PeerLinks peers, BackgroundQueue cleanup) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.peers = peers;
+        this.cleanup = cleanup;
+        code = runtime.getCluster().ledgers().get(ledger);
+        feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
+        directory = new ReplicaDirectory(runtime.getDisk(), code);
+        try {
+            replica = new Replica(runtime, ledger, directory, peers);
+        } catch (CorruptDataException cause) {
+            replica = startRebuild(cause);
+        }
+        registerMetrics();
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    /** Runs action on the replica, and starts a rebuild if it finds corruption. */
+    void run(Consumer<Replica> action) {
+        try {
+            action.accept(replica);
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+        }
+    }
+
+    long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskFull) {
+        try {
+            long deadline = replica.doWork(nowNanos, diskFull);
+            feed.publish(replica.executor);
+            deleteEarlierGenerations();
+            return Math.min(deadline, feed.maintainSubscription(replica, preferredRelay, nowNanos));
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+            return nowNanos;
+        }
+    }
+
+    boolean isReady() {
+        return feed.isFed() && caughtUpPosition >= 0 && replica.getExecutedPosition() >= caughtUpPosition;
+    }
+
+    NodeStatus.Replica getStatus() {
+        Executor executor = replica.executor;
+        return new NodeStatus.Replica(
+                code, executor.getDecidedPosition(), executor.getStateHash(), executor.graph.getUndecidedCount());
+    }
+
+    void addProblems(List<String> problems, long nowNanos) {
+        String catchUpProblem = replica.catchUp.getProblem();
+        var oldest = replica.executor.graph.getOldest();
+        if (replica.isRecovering()) {
+            problems.add(code + " is replaying its history, at position " + replica.getExecutedPosition());
+        } else if (catchUpProblem != null) {
+            problems.add(code + " cannot catch up: " + catchUpProblem);
+        } else if (!isReady()) {
+            problems.add(code + " is catching up, at position " + replica.getExecutedPosition());
+        } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
+            List<String> ledgers = Arrays.stream(oldest.participants, 0, oldest.participantCount)
+                    .filter(participant -> participant != ledger)
+                    .mapToObj(runtime.getCluster().ledgers()::get)
+                    .toList();
+            problems.add("%s has %d undecided operations; the oldest, at position %d, waits for one of %s"
+                    .formatted(code, replica.executor.graph.getUndecidedCount(), oldest.position, ledgers));
+        }
+    }
+
+    private void deleteEarlierGenerations() {
+        if (!feed.isFed()) {
+            caughtUpPosition = -1;
+        } else if (caughtUpPosition < 0) {
+            caughtUpPosition = replica.inbox.getCursor().position();
+        } else if (replica.getDurablePosition() >= caughtUpPosition && directory.takeEarlierGenerations()) {
+            int generation = directory.getGeneration();
+            cleanup.execute(() -> directory.deleteGenerationsBefore(generation), () -> {});
+        }
+    }
+
+    private void rebuild(CorruptDataException cause) {
+        replica.close();
+        feed.reset();
+        caughtUpPosition = -1;
+        replica = startRebuild(cause);
+    }
+
+    private Replica startRebuild(CorruptDataException cause) {
+        runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
+        rebuildCount++;
+        directory.startGeneration();
+        return new Replica(runtime, ledger, directory, peers);
+    }
+
+    private void registerMetrics() {
+        register("executed_position", "The last position executed.", () -> replica.getExecutedPosition());
+        register("decided_position", "The position through which all is decided.", () -> replica.getDecidedPosition());
+        register("durable_position", "The position through which the history is durable.", () -> replica.getDurablePosition());
+        register("decided_total", "Operations decided.", () -> replica.executor.decider.decidedCount);
+        register("waiting_transfers", "Executed operations that are undecided.", () -> replica.executor.graph.getUndecidedCount());
+        register("deferred_reads_total", "Queue entries published in chains.", () -> replica.executor.publisher.getLinkCount());
+        register("repair_rounds_total", "Rounds of direct requests for outcomes.", () -> replica.repair.getRoundCount());
+        register("checkpoints_total", "Checkpoints completed.", () -> replica.checkpointer.getCompletedCount());
+        register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> rebuildCount);
+        register("inbox_bytes", "Received input that is not yet executed.", () -> replica.inbox.getByteCount());
+        register("history_bytes", "The size of the history.", () -> replica.getHistory().getEndLocation());
+    }
+
+    private void register(String name, String help, DoubleSupplier value) {
+        runtime.registerMetric("hexmoor_replica_" + name, help, value, "ledger", code);
+    }
+}

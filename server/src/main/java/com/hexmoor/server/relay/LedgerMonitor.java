@@ -1,0 +1,148 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.ReplicaReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the replicas of one ledger through their reports. It chooses which of them publish to this relay and answer
+ * its reads, and compares their state hashes. None of this affects an outcome.
+ */
+final class LedgerMonitor {
+    /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
+    private static final long LAG_TOLERANCE_NANOS = 100_000_000;
+
+    private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
+    private static final int MAX_RECENT_HASHES = 16;
+
+    final List<ReplicaPeer> replicas = new ArrayList<>();
+
+    private final int zone;
+    private final long reportSlackNanos;
+    private final long silenceTimeoutNanos;
+    private final List<ReplicaPeer> live = new ArrayList<>();
+    private @Nullable ReplicaPeer reader;
+
+    LedgerMonitor(ClusterConfig cluster, int zone) {
+        this.zone = zone;
+        reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
+        silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
+    }
+
+    @Nullable
+    ReplicaPeer getReader() {
+        return reader != null && reader.node.link.isOpen() ? reader : null;
+    }
+
+    void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
+        replica.report = report;
+        replica.reportNanos = nowNanos;
+        replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
+        for (ReplicaReport.Hash hash : report.hashes()) {
+            if (!replica.recentHashes.contains(hash)) {
+                replica.recentHashes.add(hash);
+                if (replica.recentHashes.size() > MAX_RECENT_HASHES) {
+                    replica.recentHashes.remove();
+                }
+                compareHashes(hash);
+            }
+        }
+    }
+
+    /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
+    ClusterHealth.Ledger update(BatchWindow window, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
+        live.clear();
+        for (ReplicaPeer replica : replicas) {
+            long silenceNanos = nowNanos - replica.reportNanos;
+            if (replica.report != null && silenceNanos < silenceTimeoutNanos) {
+                // Between reports, a replica is assumed to keep its pace.
+                replica.lagNanos = Math.min(
+                        window.getLagNanos(replica.report.executedPosition(), nowNanos),
+                        replica.lagAtReportNanos + Math.max(0, silenceNanos - reportSlackNanos));
+                live.add(replica);
+            }
+        }
+        live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
+        reader = choosePublisher();
+        for (ReplicaPeer replica : replicas) {
+            replica.neededNanos = replica == reader ? nowNanos : replica.neededNanos;
+            boolean publishes = replica == reader
+                    || (replica.publishing
+                            && (isHome(replica) || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
+            if (publishes != replica.publishing) {
+                setPublishing.accept(replica, publishes);
+            }
+        }
+        return describeHealth();
+    }
+
+    /** Of the replicas that keep up, prefers this zone's, then one that already publishes, then one that it feeds. */
+    private @Nullable ReplicaPeer choosePublisher() {
+        ReplicaPeer chosen = null;
+        int chosenScore = -1;
+        for (ReplicaPeer replica : live) {
+            int score = (isHome(replica) ? 4 : 0) + (replica.publishing ? 2 : 0) + (replica.accepted ? 1 : 0);
+            if (replica.lagNanos <= live.getFirst().lagNanos + LAG_TOLERANCE_NANOS && score > chosenScore) {
+                chosen = replica;
+                chosenScore = score;
+            }
+        }
+        return chosen;
+    }
+
+    private boolean isHome(ReplicaPeer replica) {
+        return replica.node.config.role() == Role.LEDGER && replica.node.config.zone() == zone;
+    }
+
+    private ClusterHealth.Ledger describeHealth() {
+        int servingCount = 0;
+        long secondLagNanos = 0;
+        var liveNodes = new ArrayList<Integer>();
+        for (ReplicaPeer replica : live) {
+            liveNodes.add(replica.node.config.index());
+            if (replica.node.config.role() == Role.LEDGER
+                    && replica.report != null
+                    && replica.report.serving()
+                    && ++servingCount <= 2) {
+                secondLagNanos = replica.lagNanos;
+            }
+        }
+        ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
+        return new ClusterHealth.Ledger(
+                servingCount >= 2,
+                (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
+                fastest != null && fastest.saturated(),
+                fastest == null ? List.of() : fastest.saturatedAccounts(),
+                liveNodes);
+    }
+
+    /** Tells a replica to rebuild if it alone differs from two or more others at hash's position. */
+    private void compareHashes(ReplicaReport.Hash hash) {
+        var holders = new ArrayList<ReplicaPeer>();
+        var values = new ArrayList<Long>();
+        for (ReplicaPeer replica : replicas) {
+            replica.recentHashes.stream()
+                    .filter(other -> other.position() == hash.position() && other.coversAccounts() == hash.coversAccounts())
+                    .reduce((earlier, later) -> later)
+                    .ifPresent(other -> {
+                        holders.add(replica);
+                        values.add(other.value());
+                    });
+        }
+        for (int index = 0; index < holders.size() && holders.size() >= 3; index++) {
+            var others = new ArrayList<>(values);
+            long value = others.remove(index);
+            if (others.stream().distinct().count() == 1 && others.getFirst() != value) {
+                holders.get(index).recentHashes.clear();
+                holders.get(index).addSection(FeedProtocol.DIVERGED).writeVarint(hash.position());
+            }
+        }
+    }
+}

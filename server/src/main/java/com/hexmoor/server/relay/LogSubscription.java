@@ -1,0 +1,120 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.MessageType;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, and otherwise another. */
+final class LogSubscription {
+    /** The position that asks for the newest batch. */
+    static final long NEWEST = -1;
+
+    private static final long SILENCE_TIMEOUT_NANOS = 400_000_000;
+    private static final long CONNECT_TIMEOUT_NANOS = 1_500_000_000;
+    private static final long RETRY_INTERVAL_NANOS = 20_000_000;
+    private static final long HOME_PROBE_INTERVAL_NANOS = 2_000_000_000;
+
+    private final NodeRuntime runtime;
+    private final List<NodeConfig> sequencers;
+    private int sequencerIndex = -1;
+    private @Nullable Link link;
+    private long timeoutNanos;
+    private long retryNanos;
+    private long liveUntilNanos;
+
+    /** A second subscription, to the home sequencer, that replaces the first if it answers. */
+    private @Nullable Link probe;
+
+    private long nextProbeNanos;
+
+    LogSubscription(NodeRuntime runtime) {
+        this.runtime = runtime;
+        int zone = runtime.getSelf().zone();
+        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .sorted(Comparator.comparingInt(node -> Math.floorMod(node.zone() - zone, 3)))
+                .toList();
+    }
+
+    boolean isLive(long nowNanos) {
+        return nowNanos < liveUntilNanos;
+    }
+
+    /** Records a message on from, and returns whether its batches are to be used. */
+    boolean onHeard(Link from, long nowNanos) {
+        if (from == probe) {
+            closeLink();
+            link = probe;
+            probe = null;
+            sequencerIndex = 0;
+        }
+        if (from != link) {
+            return false;
+        }
+        timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+        liveUntilNanos = timeoutNanos;
+        return true;
+    }
+
+    /** Ends the subscription; the next one starts with the home sequencer. */
+    void restart() {
+        closeLink();
+        closeProbe();
+        sequencerIndex = -1;
+        liveUntilNanos = 0;
+    }
+
+    long doWork(long afterPosition, long nowNanos) {
+        if (link != null && (!link.isOpen() || nowNanos >= timeoutNanos)) {
+            closeLink();
+        }
+        if (link == null) {
+            if (nowNanos < retryNanos) {
+                return retryNanos;
+            }
+            sequencerIndex = (sequencerIndex + 1) % sequencers.size();
+            link = subscribe(sequencerIndex, afterPosition);
+            timeoutNanos = nowNanos + CONNECT_TIMEOUT_NANOS;
+            retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+        } else if (sequencerIndex != 0 && nowNanos >= nextProbeNanos) {
+            closeProbe();
+            probe = subscribe(0, afterPosition);
+            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+        }
+        return timeoutNanos;
+    }
+
+    /** Handles a refusal, and returns whether it came from the current sequencer. */
+    boolean onUnavailable(Link from) {
+        if (from == probe) {
+            closeProbe();
+        }
+        return from == link;
+    }
+
+    private Link subscribe(int index, long afterPosition) {
+        Link opened = runtime.connect(sequencers.get(index).index());
+        opened.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition));
+        return opened;
+    }
+
+    private void closeLink() {
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+    }
+
+    private void closeProbe() {
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package com.hexmoor.server.wire;
+
+import com.hexmoor.server.config.ClusterConfig;
+
+/**
+ * The sections of the messages between a relay and a ledger node. A section is a kind byte, a varint ledger and a body.
+ *
+ * <pre>
+ * FEED:        type, varint window start, live byte, sections
+ * PUBLICATION: type, sections
+ * </pre>
+ */
+public final class FeedProtocol {
+    /** Feed: a {@link Slice}. */
+    public static final int SLICE = 1;
+    /** Feed: varint byte count, a {@link ResultStream} of other ledgers' reads and of outcomes. */
+    public static final int RESULTS = 2;
+    /** Feed: varint position, varint byte count, then pairs of varint token and varint account. */
+    public static final int READ_BALANCES = 3;
+    /** Feed: varint subscription number. Slices follow from the subscribed cursor. */
+    public static final int SUBSCRIBED = 4;
+    /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
+    public static final int SUBSCRIPTION_ENDED = 5;
+    /** Feed: a byte that says whether the replica is to publish to this relay. */
+    public static final int SET_PUBLISHING = 6;
+    /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
+    public static final int DIVERGED = 7;
+
+    /** Publication: varint subscription number, {@link LogCursor}. */
+    public static final int SUBSCRIBE = 11;
+    /** Publication: no body. */
+    public static final int UNSUBSCRIBE = 12;
+    /** Publication: varint executed position, a byte that discards earlier chains, varint byte count, results. */
+    public static final int PUBLISH = 13;
+    /** Publication: varint byte count, a {@link ResultStream} of balances. */
+    public static final int BALANCES = 14;
+    /** Publication: a {@link ReplicaReport}. */
+    public static final int REPORT = 15;
+
+    private static final long IDLE_INTERVAL_NANOS = 200_000_000;
+
+    private FeedProtocol() {}
+
+    /** Returns the time between a busy node's reports. It grows with the cluster, to cap a relay's message rate. */
+    public static long getReportIntervalNanos(ClusterConfig cluster) {
+        return Math.max(50_000_000, cluster.nodes().size() * 250_000L);
+    }
+
+    /** Returns the longest time for which either side of an idle link sends nothing. */
+    public static long getHeartbeatIntervalNanos(ClusterConfig cluster) {
+        return Math.max(IDLE_INTERVAL_NANOS, getReportIntervalNanos(cluster));
+    }
+
+    /** Returns the silence after which one side considers the other failed. */
+    public static long getSilenceTimeoutNanos(ClusterConfig cluster) {
+        return 3 * getHeartbeatIntervalNanos(cluster);
+    }
+}
