@@ -33,15 +33,17 @@ public final class OperationCodec {
         }
         out.writeByte(operation.type).writeVarint(operation.ledger);
         switch (operation.type) {
-            case Operation.OPEN_ACCOUNT -> out.writeVarint(operation.account)
-                    .writeSignedVarint(operation.openingBalance)
-                    .writeVarint(operation.overdraftLimit)
-                    .writeByte(operation.state);
-            case Operation.UPDATE_ACCOUNT -> out.writeLong(operation.idHigh)
-                    .writeLong(operation.idLow)
-                    .writeVarint(operation.account)
-                    .writeSignedVarint(operation.overdraftLimit)
-                    .writeSignedVarint(operation.state);
+            case Operation.OPEN_ACCOUNT ->
+                out.writeVarint(operation.account)
+                        .writeSignedVarint(operation.openingBalance)
+                        .writeVarint(operation.overdraftLimit)
+                        .writeByte(operation.state);
+            case Operation.UPDATE_ACCOUNT ->
+                out.writeLong(operation.idHigh)
+                        .writeLong(operation.idLow)
+                        .writeVarint(operation.account)
+                        .writeSignedVarint(operation.overdraftLimit)
+                        .writeSignedVarint(operation.state);
             case Operation.CREATE_LEDGER -> writeText(operation, out);
             default -> throw new IllegalArgumentException("unknown operation type=" + operation.type);
         }
@@ -147,7 +149,8 @@ public final class OperationCodec {
         out.writeByte(operation.legCount).writeByte(flags);
         for (int leg = 0; leg < operation.legCount; leg++) {
             boolean negatesPrevious = leg > 0 && amounts[leg] == -amounts[leg - 1];
-            out.writeByte(operation.findParticipant(operation.legLedgers[leg]) | (negatesPrevious ? NEGATES_PREVIOUS : 0));
+            out.writeByte(
+                    operation.findParticipant(operation.legLedgers[leg]) | (negatesPrevious ? NEGATES_PREVIOUS : 0));
             out.writeVarint(operation.legAccounts[leg]);
             if (!negatesPrevious) {
                 out.writeSignedVarint(amounts[leg]);

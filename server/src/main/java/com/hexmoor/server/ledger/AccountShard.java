@@ -34,7 +34,7 @@ final class AccountShard implements QueuePool.Owner {
     }
 
     static int getShard(long account, int shardCount) {
-        return shardCount == 1 ? 0 : ((int) AccountTable.hashAccount(account) & 0xFFFF) * shardCount >>> 16;
+        return shardCount == 1 ? 0 : (((int) AccountTable.hashAccount(account) & 0xFFFF) * shardCount) >>> 16;
     }
 
     BigInteger getIssuedSinceStart() {
@@ -177,7 +177,8 @@ final class AccountShard implements QueuePool.Owner {
         } else if (state == Operation.STATE_FROZEN) {
             setInterval(check, 1, 0, Outcome.ACCOUNT_FROZEN);
         } else {
-            setInterval(check, -table.getOverdraftLimit(slot) - check.amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
+            setInterval(
+                    check, -table.getOverdraftLimit(slot) - check.amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
         }
     }
 

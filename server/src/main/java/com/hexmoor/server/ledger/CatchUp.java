@@ -75,7 +75,8 @@ final class CatchUp {
             NodeConfig source = sources.get(sourceIndex);
             var request = new ByteWriter();
             if (source.role() == Role.SEQUENCER) {
-                inbox.getCursor().encode(request.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
+                inbox.getCursor()
+                        .encode(request.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
             } else {
                 request.writeByte(MessageType.FETCH_HISTORY).writeVarint(ledger);
                 request.writeVarint(inbox.getCursor().position());
@@ -92,7 +93,7 @@ final class CatchUp {
         // A sibling that is barely ahead must not hold this replica to its own pace.
         boolean full = message.getRemaining() >= fullReplyBytes;
         boolean advanced = inbox.addHistory(afterPosition, message);
-        if (link == pendingLink) {
+        if (link.equals(pendingLink)) {
             completeRequest(advanced, advanced && full, nowNanos);
         }
     }
@@ -111,7 +112,7 @@ final class CatchUp {
             problem = "the log no longer has its operations after position "
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }
-        if (link == pendingLink) {
+        if (link.equals(pendingLink)) {
             completeRequest(advanced, advanced, nowNanos);
         }
     }

@@ -73,7 +73,8 @@ final class Checkpointer {
 
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
     private void scheduleNext() {
-        nextStartNanos = runtime.getNanoTime() + intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
+        nextStartNanos =
+                runtime.getNanoTime() + intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
     }
 
     private final class Attempt {

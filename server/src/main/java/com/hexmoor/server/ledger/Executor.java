@@ -59,8 +59,8 @@ final class Executor {
         this.accounts = accounts;
         this.history = history;
         idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
-        decider = new Decider(
-                history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
+        decider =
+                new Decider(history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
         graph = decider.graph;
         publisher = new ChainPublisher(graph);
         plans = new Plan[accounts.shards.length];
@@ -105,7 +105,8 @@ final class Executor {
             } else {
                 position += positionDelta;
                 int length = items.readCount();
-                addOperation(position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
+                addOperation(
+                        position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
             }
         }
         finishInput(end);

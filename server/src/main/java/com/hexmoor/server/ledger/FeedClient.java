@@ -67,7 +67,8 @@ final class FeedClient {
                         message.readSection(),
                         balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()));
                 if (!replica.isRecovering() && replica.inbox.getByteCount() < maxInboxBytes) {
-                    replica.inbox.add(new Inbox.BalancesItem(request, request.items().getRemaining()));
+                    replica.inbox.add(
+                            new Inbox.BalancesItem(request, request.items().getRemaining()));
                 }
             }
             case FeedProtocol.SUBSCRIBED -> {

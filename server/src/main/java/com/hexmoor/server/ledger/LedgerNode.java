@@ -55,8 +55,7 @@ public final class LedgerNode implements Node {
         // The nodes of a zone differ in their second choice, to share its load between the other two relays.
         int direction = self.index() % 2 == 0 ? 1 : -1;
         runtime.getCluster().findNodes(Role.RELAY).stream()
-                .sorted(Comparator.comparingInt(
-                        relay -> Math.floorMod(direction * (relay.zone() - self.zone()), 3)))
+                .sorted(Comparator.comparingInt(relay -> Math.floorMod(direction * (relay.zone() - self.zone()), 3)))
                 .forEach(relay -> relays.add(connectRelay(relay, startNanos)));
     }
 
@@ -66,7 +65,7 @@ public final class LedgerNode implements Node {
         int type = message.readByte();
         if (type == MessageType.FEED) {
             for (RelayConnection relay : relays) {
-                if (relay.link == link) {
+                if (relay.link.equals(link)) {
                     onFeed(relay, message, nowNanos);
                 }
             }
@@ -212,15 +211,16 @@ public final class LedgerNode implements Node {
 
     private void sendDurablePositions() {
         var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
-        hosts.forEach(host -> message.writeVarint(host.ledger).writeVarint(host.getReplica().getDurablePosition()));
+        hosts.forEach(host ->
+                message.writeVarint(host.ledger).writeVarint(host.getReplica().getDurablePosition()));
         sequencers.forEach(sequencer -> peers.getLink(sequencer.index()).send(message));
     }
 
     private ReplicaHost getHost(int ledger) {
         ReplicaHost host = ledger < hostsByLedger.length ? hostsByLedger[ledger] : null;
         if (host == null) {
-            throw new IllegalStateException(
-                    "a peer addressed ledger index=" + ledger + ", which this node's configuration does not place here");
+            throw new IllegalStateException("a peer addressed ledger index=" + ledger
+                    + ", which this node's configuration does not place here");
         }
         return host;
     }

@@ -31,7 +31,9 @@ final class OutcomeHash {
 
     /** Returns the hash of every outcome so far. */
     long getTotal() {
-        return closedSum + currentSum + openRanges.values().stream().mapToLong(sum -> sum).sum();
+        return closedSum
+                + currentSum
+                + openRanges.values().stream().mapToLong(sum -> sum).sum();
     }
 
     /** Returns the hash of the outcomes before the range that holds the position after decidedPosition. */

@@ -71,7 +71,9 @@ final class OutcomeRepair {
             lastRoundNanos = nowNanos;
             // A round costs time in proportion to its size, which the interval keeps to a small share.
             intervalNanos = Math.clamp(
-                    2 * intervalNanos, Math.min(executor.graph.getUndecidedCount() * 2_000L, MAX_INTERVAL_NANOS), MAX_INTERVAL_NANOS);
+                    2 * intervalNanos,
+                    Math.min(executor.graph.getUndecidedCount() * 2_000L, MAX_INTERVAL_NANOS),
+                    MAX_INTERVAL_NANOS);
             requestOutcomes(oldest, nowNanos);
         }
         return lastRoundNanos + intervalNanos;
@@ -82,7 +84,8 @@ final class OutcomeRepair {
         long decidedBefore = executor.decider.decidedCount;
         executor.applyResults(results);
         if (executor.decider.decidedCount > decidedBefore) {
-            intervalNanos = Math.min(intervalNanos, Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 2_000L));
+            intervalNanos =
+                    Math.min(intervalNanos, Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 2_000L));
         }
     }
 
@@ -132,8 +135,8 @@ final class OutcomeRepair {
                     target == ledger ? siblings : runtime.getCluster().findReplicas(target);
             // Two at a time, in rotation, so that one failed replica costs no round.
             for (int offset = 0; offset < Math.min(2, replicas.size()); offset++) {
-                Link link = peers.getLink(
-                        replicas.get((2 * roundCount + offset) % replicas.size()).index());
+                Link link = peers.getLink(replicas.get((2 * roundCount + offset) % replicas.size())
+                        .index());
                 if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
                     link.send(request.message);
                 }

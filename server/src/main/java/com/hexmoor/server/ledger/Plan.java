@@ -145,8 +145,9 @@ final class Plan {
         if (decoded.type == Operation.CREATE_LEDGER) {
             var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
             if (!createdCode.equals(ledgerCode)) {
-                throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
-                        .formatted(ledger, createdCode, ledgerCode));
+                throw new IllegalStateException(
+                        "the log created ledger index=%d as %s, but the configuration names it %s"
+                                .formatted(ledger, createdCode, ledgerCode));
             }
             return;
         }

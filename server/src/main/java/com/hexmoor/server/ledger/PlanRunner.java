@@ -26,7 +26,12 @@ final class PlanRunner {
     private final Decider decider;
 
     PlanRunner(
-            WorkerPool workers, History history, IdIndex idIndex, AccountShard[] shards, Decider decider, Plan anyPlan) {
+            WorkerPool workers,
+            History history,
+            IdIndex idIndex,
+            AccountShard[] shards,
+            Decider decider,
+            Plan anyPlan) {
         this.workers = workers;
         this.history = history;
         this.shards = shards;

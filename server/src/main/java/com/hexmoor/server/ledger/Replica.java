@@ -61,7 +61,8 @@ final class Replica implements ReplicaView {
         this.runtime = runtime;
         this.ledger = ledger;
         // Budgets are caps that fill with use, and the ledgers of a node differ widely in size.
-        long memoryBytes = (long) (runtime.getMemoryBytes() / Math.sqrt(runtime.getSelf().ledgers().size()));
+        long memoryBytes = (long) (runtime.getMemoryBytes()
+                / Math.sqrt(runtime.getSelf().ledgers().size()));
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 250_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
         maxUnwrittenBytes = Math.clamp(memoryBytes / 8, 16 << 20, 256 << 20);

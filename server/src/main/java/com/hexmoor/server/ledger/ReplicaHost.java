@@ -126,15 +126,28 @@ final class ReplicaHost {
     private void registerMetrics() {
         register("executed_position", "The last position executed.", () -> replica.getExecutedPosition());
         register("decided_position", "The position through which all is decided.", () -> replica.getDecidedPosition());
-        register("durable_position", "The position through which the history is durable.", () -> replica.getDurablePosition());
+        register(
+                "durable_position",
+                "The position through which the history is durable.",
+                () -> replica.getDurablePosition());
         register("decided_total", "Operations decided.", () -> replica.executor.decider.decidedCount);
-        register("waiting_transfers", "Executed operations that are undecided.", () -> replica.executor.graph.getUndecidedCount());
-        register("deferred_reads_total", "Queue entries published in chains.", () -> replica.executor.publisher.getLinkCount());
-        register("repair_rounds_total", "Rounds of direct requests for outcomes.", () -> replica.repair.getRoundCount());
+        register(
+                "waiting_transfers",
+                "Executed operations that are undecided.",
+                () -> replica.executor.graph.getUndecidedCount());
+        register(
+                "deferred_reads_total",
+                "Queue entries published in chains.",
+                () -> replica.executor.publisher.getLinkCount());
+        register(
+                "repair_rounds_total", "Rounds of direct requests for outcomes.", () -> replica.repair.getRoundCount());
         register("checkpoints_total", "Checkpoints completed.", () -> replica.checkpointer.getCompletedCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> rebuildCount);
         register("inbox_bytes", "Received input that is not yet executed.", () -> replica.inbox.getByteCount());
-        register("history_bytes", "The size of the history.", () -> replica.getHistory().getEndLocation());
+        register(
+                "history_bytes",
+                "The size of the history.",
+                () -> replica.getHistory().getEndLocation());
     }
 
     private void register(String name, String help, DoubleSupplier value) {

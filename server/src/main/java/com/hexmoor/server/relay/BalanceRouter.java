@@ -66,7 +66,9 @@ final class BalanceRouter implements ResultStream.Handler {
     public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
         int index = (int) (token % gateways.length);
         GatewayPeer gateway = gateways[index];
-        if (gateway != null && nextToken - token <= gateways.length && gateway.link().isOpen()) {
+        if (gateway != null
+                && nextToken - token <= gateways.length
+                && gateway.link().isOpen()) {
             gateway.results().addBalance(gatewayTokens[index], position, state, balance, overdraftLimit);
         }
     }

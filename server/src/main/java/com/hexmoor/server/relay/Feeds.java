@@ -108,7 +108,8 @@ final class Feeds {
         return false;
     }
 
-    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, LongToIntFunction findOutcome) {
+    private int backfillBatch(
+            ReplicaPeer replica, LogCursor cursor, BatchWindow window, LongToIntFunction findOutcome) {
         Batch batch = window.findBatchAfter(cursor);
         if (batch == null && !cursor.equals(window.getHead())) {
             unsubscribe(replica);

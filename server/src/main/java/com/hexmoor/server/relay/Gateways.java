@@ -48,7 +48,7 @@ final class Gateways {
     @Nullable
     GatewayPeer findByLink(Link link) {
         GatewayPeer gateway = findBySlot(link.getPeer());
-        return gateway != null && gateway.link() == link ? gateway : null;
+        return gateway != null && gateway.link().equals(link) ? gateway : null;
     }
 
     @Nullable

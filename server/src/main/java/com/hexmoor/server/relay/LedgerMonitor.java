@@ -129,7 +129,8 @@ final class LedgerMonitor {
         var values = new ArrayList<Long>();
         for (ReplicaPeer replica : replicas) {
             replica.recentHashes.stream()
-                    .filter(other -> other.position() == hash.position() && other.coversAccounts() == hash.coversAccounts())
+                    .filter(other ->
+                            other.position() == hash.position() && other.coversAccounts() == hash.coversAccounts())
                     .reduce((earlier, later) -> later)
                     .ifPresent(other -> {
                         holders.add(replica);

@@ -47,13 +47,13 @@ final class LogSubscription {
 
     /** Records a message on from, and returns whether its batches are to be used. */
     boolean onHeard(Link from, long nowNanos) {
-        if (from == probe) {
+        if (from.equals(probe)) {
             closeLink();
             link = probe;
             probe = null;
             sequencerIndex = 0;
         }
-        if (from != link) {
+        if (!from.equals(link)) {
             return false;
         }
         timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
@@ -92,10 +92,10 @@ final class LogSubscription {
 
     /** Handles a refusal, and returns whether it came from the current sequencer. */
     boolean onUnavailable(Link from) {
-        if (from == probe) {
+        if (from.equals(probe)) {
             closeProbe();
         }
-        return from == link;
+        return from.equals(link);
     }
 
     private Link subscribe(int index, long afterPosition) {

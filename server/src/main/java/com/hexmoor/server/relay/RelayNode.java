@@ -190,7 +190,7 @@ public final class RelayNode implements Node {
         if (nowNanos < nextResultsNanos) {
             return nextResultsNanos;
         }
-        nextResultsNanos = nowNanos + Math.max(MIN_TICK_NANOS, 2 * gateways.sendResults() * messageIntervalNanos);
+        nextResultsNanos = nowNanos + Math.max(MIN_TICK_NANOS, 2L * gateways.sendResults() * messageIntervalNanos);
         return Long.MAX_VALUE;
     }
 

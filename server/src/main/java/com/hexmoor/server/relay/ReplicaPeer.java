@@ -87,7 +87,8 @@ final class ReplicaPeer {
             slice.drainTo(end, out.writeByte(FeedProtocol.SLICE).writeVarint(ledger));
         }
         if (!results.isEmpty()) {
-            results.drainTo(out.writeByte(FeedProtocol.RESULTS).writeVarint(ledger).writeVarint(results.getByteCount()));
+            results.drainTo(
+                    out.writeByte(FeedProtocol.RESULTS).writeVarint(ledger).writeVarint(results.getByteCount()));
         }
         if (!balanceReads.isEmpty()) {
             out.writeByte(FeedProtocol.READ_BALANCES).writeVarint(ledger).writeVarint(head.position());

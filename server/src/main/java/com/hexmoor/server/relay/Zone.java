@@ -41,10 +41,13 @@ final class Zone {
         int windowPositions = getWindowPositions(runtime);
         window = new BatchWindow(start, Math.min(runtime.getMemoryBytes() / 8, windowPositions * 32L));
         feeds = new Feeds(cluster.ledgers().size());
-        boolean evaluates = !cluster.settings().getString("relay_evaluation", "on").equals("off");
+        boolean evaluates =
+                !cluster.settings().getString("relay_evaluation", "on").equals("off");
         evaluator = new Evaluator(feeds, gateways, windowPositions, start.position(), evaluates);
         balances = new BalanceRouter(Math.max(windowPositions / 16, 256));
-        cluster.ledgers().forEach(code -> monitors.add(new LedgerMonitor(cluster, runtime.getSelf().zone())));
+        cluster.ledgers()
+                .forEach(code -> monitors.add(
+                        new LedgerMonitor(cluster, runtime.getSelf().zone())));
         heartbeatIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(cluster);
     }
 
@@ -68,14 +71,16 @@ final class Zone {
                     .filter(earlier -> earlier.getPeer() == link.getPeer())
                     .forEach(this::removeNode);
             nodes.put(link, node);
-            node.replicas.forEach(replica -> monitors.get(replica.ledger).replicas.add(replica));
+            node.replicas.forEach(
+                    replica -> monitors.get(replica.ledger).replicas.add(replica));
         }
         while (in.hasRemaining()) {
             int kind = in.readByte();
             ReplicaPeer replica = node.getReplica(in.readVarintAsInt());
             switch (kind) {
                 case FeedProtocol.PUBLISH ->
-                    onResults(replica, new ReplicaPeer.Publication(in.readVarint(), in.readBoolean(), in.readSection()));
+                    onResults(
+                            replica, new ReplicaPeer.Publication(in.readVarint(), in.readBoolean(), in.readSection()));
                 case FeedProtocol.BALANCES -> ResultStream.decode(in.readSection(), balances);
                 case FeedProtocol.REPORT ->
                     monitors.get(replica.ledger).onReport(replica, ReplicaReport.decode(in), window, nowNanos);
@@ -159,7 +164,8 @@ final class Zone {
     /** Returns whether none remains. */
     private boolean applyHeldPublications(ReplicaPeer replica) {
         while (!replica.heldPublications.isEmpty()
-                && replica.heldPublications.element().position() <= window.getHead().position()) {
+                && replica.heldPublications.element().position()
+                        <= window.getHead().position()) {
             ReplicaPeer.Publication publication = replica.heldPublications.remove();
             replica.heldBytes -= publication.results().getRemaining() + 64;
             if (publication.restarts()) {

@@ -8,8 +8,7 @@ import java.util.List;
  * @param position the highest position that the node has committed, relayed or seen
  * @param problems one sentence for each thing that is wrong or that the node waits for
  */
-public record NodeStatus(
-        boolean ready, boolean leader, long position, List<Replica> replicas, List<String> problems) {
+public record NodeStatus(boolean ready, boolean leader, long position, List<Replica> replicas, List<String> problems) {
     /** A hosted replica; every operation through position is decided, and waitingCount later ones are not. */
     public record Replica(String ledger, long position, long stateHash, long waitingCount) {}
 }

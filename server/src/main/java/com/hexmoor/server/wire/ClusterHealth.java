@@ -13,6 +13,8 @@ import java.util.List;
  */
 public record ClusterHealth(long position, List<Ledger> ledgers) {
     /**
+     * The state of one ledger.
+     *
      * @param available whether a majority of the ledger's three replicas is alive and able to store work
      * @param lagMillis how long the oldest batch that the second-fastest replica has not executed has waited
      * @param saturated whether the ledger holds its maximum of unsettled checks, so that new debits must be refused
@@ -20,7 +22,11 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      * @param liveNodes the indexes of the nodes, standby included, whose replicas are alive; least lag first
      */
     public record Ledger(
-            boolean available, int lagMillis, boolean saturated, List<Long> saturatedAccounts, List<Integer> liveNodes) {}
+            boolean available,
+            int lagMillis,
+            boolean saturated,
+            List<Long> saturatedAccounts,
+            List<Integer> liveNodes) {}
 
     public void encode(ByteWriter out) {
         out.writeVarint(position).writeVarint(ledgers.size());

@@ -21,7 +21,8 @@ public record ReplicaReport(
         out.writeVarint(saturatedAccounts.size());
         saturatedAccounts.forEach(out::writeVarint);
         out.writeVarint(hashes.size());
-        hashes.forEach(hash -> out.writeVarint(hash.position).writeBoolean(hash.coversAccounts).writeLong(hash.value));
+        hashes.forEach(hash ->
+                out.writeVarint(hash.position).writeBoolean(hash.coversAccounts).writeLong(hash.value));
     }
 
     public static ReplicaReport decode(ByteReader in) {
