@@ -1,0 +1,277 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.wire.ClusterHealth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which valid operations enter the log. An operation that waits holds no permit beyond its own memory. */
+final class AdmissionControl {
+    private static final long UPDATE_INTERVAL_NANOS = 5_000_000;
+
+    /** A longer gap between updates is this gateway's own pause, which says nothing about the other nodes. */
+    private static final long MAX_ELAPSED_NANOS = 150_000_000;
+
+    /** Adding the golden ratio modulo 1 spreads refusals more evenly than random numbers do. */
+    private static final double TICKET_STEP = 0.6180339887498949;
+
+    /** What admission knows about one ledger. */
+    private static final class LedgerGate {
+        final LoadShedder shedder;
+        final Reply.Failure unavailable;
+        final Reply.Failure lagging;
+        final Reply.Failure saturated;
+        boolean isAvailable = true;
+        boolean isSaturated;
+        long[] saturatedAccounts = {};
+
+        LedgerGate(String code, LoadShedder shedder) {
+            this.shedder = shedder;
+            unavailable = new Reply.Failure(
+                    ErrorCode.LEDGER_UNAVAILABLE, "ledger " + code + " lacks a majority of working replicas");
+            lagging = createOverloaded("ledger " + code + " receives more operations than it can execute");
+            saturated = createOverloaded("ledger " + code + " has too many checks that wait for undecided transfers");
+        }
+
+        boolean refusesCheck(long account) {
+            return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0;
+        }
+    }
+
+    private static final Reply.Failure NO_LEADER =
+            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
+    private static final Reply.Failure LEADER_NOT_ACCEPTING =
+            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the sequencer leader takes no work; check its disk");
+    private static final Reply.Failure NO_RELAY =
+            new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
+    private static final Reply.Failure SHUTTING_DOWN = createOverloaded("the gateway is shutting down");
+    private static final Reply.Failure SEQUENCER_LAGGING =
+            createOverloaded("the sequencer receives more operations than it can store");
+
+    private final GatewaySettings settings;
+    private final SequencerClient sequencer;
+    private final RelayViews relayViews;
+    private final LedgerGate[] gates;
+    private final LoadShedder sequencerShedder;
+    private final Reply.Failure gatewayFull;
+    private final Reply.Failure connectionFull;
+
+    private long operationsInFlight;
+    private int busyConnectionCount;
+    private double ticket;
+    private boolean isShuttingDown;
+
+    private long lastUpdateNanos;
+    private long sequencerOutageNanos;
+    private long relayOutageNanos;
+    private long lastAppliedReportNanos;
+    private Reply.@Nullable Failure sequencerRefusal;
+
+    AdmissionControl(NodeRuntime runtime, GatewaySettings settings, SequencerClient sequencer, RelayViews relayViews) {
+        this.settings = settings;
+        this.sequencer = sequencer;
+        this.relayViews = relayViews;
+        lastUpdateNanos = runtime.getNanoTime();
+        sequencerShedder = createShedder(runtime, "sequencer");
+        gates = runtime.getCluster().ledgers().stream()
+                .map(code -> new LedgerGate(code, createShedder(runtime, code)))
+                .toArray(LedgerGate[]::new);
+        long limit = settings.maxOperationsInFlight();
+        gatewayFull = createOverloaded("the gateway has its limit of " + limit + " unanswered operations");
+        connectionFull = createOverloaded("the connection has its limit of " + limit / 2 + " unanswered operations");
+        runtime.registerMetric(
+                "hexmoor_gateway_operations_in_flight", "Admitted operations without a result", () -> operationsInFlight);
+    }
+
+    /** Counts operation as in flight and returns null, or returns why it is refused. */
+    Reply.@Nullable Failure admitOperation(ClientConnection connection, Operation operation) {
+        Reply.Failure refusal = checkGateway(connection);
+        if (refusal == null) {
+            refusal = checkLedgers(operation);
+        }
+        if (refusal == null && operationsInFlight >= settings.minOperationsInFlight()) {
+            refusal = shedLoad(connection, operation);
+        }
+        if (refusal == null) {
+            operationsInFlight++;
+            busyConnectionCount += connection.operationsInFlight++ == 0 ? 1 : 0;
+        }
+        return refusal;
+    }
+
+    /** Counts an admitted operation of connection as answered. */
+    void releaseOperation(ClientConnection connection) {
+        operationsInFlight--;
+        busyConnectionCount -= --connection.operationsInFlight == 0 ? 1 : 0;
+    }
+
+    long getOperationsInFlight() {
+        return operationsInFlight;
+    }
+
+    /** Returns the refusal for held operations once the sequencer's outage has outlasted an election, or null. */
+    Reply.@Nullable Failure getSequencerRefusal() {
+        return sequencerRefusal;
+    }
+
+    void refuseAllOperations() {
+        isShuttingDown = true;
+    }
+
+    /** Returns one sentence for each cause for which operations are now refused. */
+    List<String> describeProblems() {
+        var problems = new ArrayList<String>();
+        if (sequencerShedder.getAdmittedFraction() < 1 && sequencer.isAcceptingChunks()) {
+            problems.add(SEQUENCER_LAGGING.message());
+        }
+        for (LedgerGate gate : gates) {
+            if (!gate.isAvailable) {
+                problems.add(gate.unavailable.message());
+            } else if (gate.isSaturated || gate.saturatedAccounts.length > 0) {
+                problems.add(gate.saturated.message());
+            } else if (gate.shedder.getAdmittedFraction() < 1) {
+                problems.add(gate.lagging.message());
+            }
+        }
+        return problems;
+    }
+
+    boolean isRelayOutage() {
+        return relayOutageNanos > settings.outageHoldNanos();
+    }
+
+    void doWork(long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastUpdateNanos, MAX_ELAPSED_NANOS);
+        if (sequencer.isAcceptingChunks()) {
+            sequencerOutageNanos = 0;
+            sequencerRefusal = null;
+        }
+        if (relayViews.getLastReportNanos() != lastAppliedReportNanos) {
+            lastAppliedReportNanos = relayViews.getLastReportNanos();
+            relayOutageNanos = 0;
+            applyLedgerViews();
+        }
+        if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
+            return;
+        }
+        lastUpdateNanos = nowNanos;
+        relayOutageNanos += elapsedNanos;
+        if (!sequencer.isAcceptingChunks()) {
+            sequencerOutageNanos += elapsedNanos;
+            if (sequencerOutageNanos > settings.outageHoldNanos()) {
+                sequencerRefusal = sequencer.isLeaderKnown() ? LEADER_NOT_ACCEPTING : NO_LEADER;
+            }
+        }
+        sequencerShedder.updateDelay(sequencer.getUnplacedAgeNanos(nowNanos) / 1e6, elapsedNanos);
+        for (int ledger = 0; ledger < gates.length; ledger++) {
+            gates[ledger].shedder.updateDelay(relayViews.getLedger(ledger).lagMillis(), elapsedNanos);
+        }
+    }
+
+    private void applyLedgerViews() {
+        for (int ledger = 0; ledger < gates.length; ledger++) {
+            ClusterHealth.Ledger view = relayViews.getLedger(ledger);
+            LedgerGate gate = gates[ledger];
+            gate.isAvailable = view.available();
+            gate.isSaturated = view.saturated();
+            if (gate.saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
+                gate.saturatedAccounts = view.saturatedAccounts().stream()
+                        .mapToLong(Long::longValue)
+                        .sorted()
+                        .toArray();
+            }
+        }
+    }
+
+    private Reply.@Nullable Failure checkGateway(ClientConnection connection) {
+        if (isShuttingDown) {
+            return SHUTTING_DOWN;
+        }
+        if (sequencerRefusal != null) {
+            return sequencerRefusal;
+        }
+        if (isRelayOutage()) {
+            return NO_RELAY;
+        }
+        if (sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes()) {
+            return getSequencerBacklogRefusal();
+        }
+        if (operationsInFlight >= settings.maxOperationsInFlight()) {
+            return gatewayFull;
+        }
+        return connection.operationsInFlight >= settings.maxOperationsInFlight() / 2 ? connectionFull : null;
+    }
+
+    private Reply.@Nullable Failure checkLedgers(Operation operation) {
+        boolean hasSaturation = false;
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (!gate.isAvailable) {
+                return gate.unavailable;
+            }
+            hasSaturation |= gate.isSaturated || gate.saturatedAccounts.length > 0;
+        }
+        return hasSaturation ? checkSaturation(operation) : null;
+    }
+
+    /** Refuses only debits and conditions, the checks that wait; a credit may be what settles them. */
+    private Reply.@Nullable Failure checkSaturation(Operation operation) {
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            LedgerGate gate = gates[operation.legLedgers[leg]];
+            if (operation.legAmounts[leg] < 0 && gate.refusesCheck(operation.legAccounts[leg])) {
+                return gate.saturated;
+            }
+        }
+        for (int index = 0; index < operation.conditionCount; index++) {
+            LedgerGate gate = gates[operation.conditionLedgers[index]];
+            if (gate.refusesCheck(operation.conditionAccounts[index])) {
+                return gate.saturated;
+            }
+        }
+        return null;
+    }
+
+    private Reply.@Nullable Failure shedLoad(ClientConnection connection, Operation operation) {
+        // A connection with less than half the mean share of the backlog is not the cause of it.
+        if (2L * connection.operationsInFlight * busyConnectionCount < operationsInFlight) {
+            return null;
+        }
+        ticket += TICKET_STEP;
+        ticket -= ticket >= 1 ? 1 : 0;
+        if (ticket >= sequencerShedder.getAdmittedFraction()) {
+            return getSequencerBacklogRefusal();
+        }
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (ticket >= gate.shedder.getAdmittedFraction()) {
+                return gate.lagging;
+            }
+        }
+        return null;
+    }
+
+    private Reply.Failure getSequencerBacklogRefusal() {
+        return sequencerOutageNanos > 0 ? NO_LEADER : SEQUENCER_LAGGING;
+    }
+
+    private LoadShedder createShedder(NodeRuntime runtime, String stage) {
+        var shedder = new LoadShedder(settings.targetDelayMillis(), settings.overloadGraceNanos());
+        runtime.registerMetric(
+                "hexmoor_gateway_admitted_fraction",
+                "The fraction of operations that load shedding admits, by sequencer or ledger",
+                shedder::getAdmittedFraction,
+                "stage",
+                stage);
+        return shedder;
+    }
+
+    private static Reply.Failure createOverloaded(String message) {
+        return new Reply.Failure(ErrorCode.OVERLOADED, message);
+    }
+}

@@ -1,0 +1,61 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.frame.ResultFrame;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.sequencer.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client's link. */
+final class ClientConnection {
+    /** The stage of a connection's life. */
+    enum State {
+        AWAITING_HELLO,
+        AUTHENTICATING,
+        OPEN,
+        /** The gateway has sent GOODBYE or the link has closed, so input is ignored and output dropped. */
+        ENDED
+    }
+
+    final Link link;
+    State state = State.AWAITING_HELLO;
+
+    /** Frames that arrived while the state was AUTHENTICATING. */
+    final List<ByteReader> heldFrames = new ArrayList<>();
+
+    long heldBytes;
+
+    /** Results that wait for the next tick. */
+    ResultFrame results = new ResultFrame();
+
+    int operationsInFlight;
+
+    /** Set when the token is revoked; no later frame is handled. */
+    boolean isRevoked;
+
+    /** The permits held of each {@link ReadPermits.Kind}. */
+    final long[] readPermits = new long[ReadPermits.Kind.values().length];
+
+    private @Nullable Token token;
+
+    ClientConnection(Link link) {
+        this.link = link;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    void markAuthenticated(Token validToken) {
+        token = validToken;
+        state = State.OPEN;
+    }
+
+    /** Returns the token of a connection that has been authenticated. */
+    Token getToken() {
+        return Objects.requireNonNull(token, "connection is not authenticated");
+    }
+}

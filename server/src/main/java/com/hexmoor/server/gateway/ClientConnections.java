@@ -1,0 +1,184 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.Hello;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.sequencer.Token;
+import com.hexmoor.server.sequencer.TokenTable;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Keeps the clients' connections, authenticates them, and passes on the frames of the authenticated ones. */
+final class ClientConnections {
+    /** Receives a frame of an authenticated connection, after its type byte. */
+    @FunctionalInterface
+    interface FrameHandler {
+        void onFrame(ClientConnection connection, ByteReader frame);
+    }
+
+    /** What a held frame costs beyond its bytes. */
+    private static final int HELD_FRAME_OVERHEAD_BYTES = 64;
+
+    private static final long REVOCATION_REPLY_NANOS = 100_000_000;
+
+    private final NodeRuntime runtime;
+    private final GatewaySettings settings;
+    private final SequencerClient sequencer;
+    private final Timers timers;
+    private final ClientOutput output;
+    private final FrameHandler submissionHandler;
+    private final FrameHandler requestHandler;
+    private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
+    private long heldBytes;
+
+    ClientConnections(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            SequencerClient sequencer,
+            Timers timers,
+            ClientOutput output,
+            FrameHandler submissionHandler,
+            FrameHandler requestHandler) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.sequencer = sequencer;
+        this.timers = timers;
+        this.output = output;
+        this.submissionHandler = submissionHandler;
+        this.requestHandler = requestHandler;
+        runtime.registerMetric("hexmoor_gateway_connections", "Open client connections", connections::size);
+    }
+
+    void onFrame(Link link, ByteReader frame) {
+        handleFrame(connections.computeIfAbsent(link, ClientConnection::new), frame);
+    }
+
+    void onClosed(Link link) {
+        ClientConnection connection = connections.remove(link);
+        if (connection != null) {
+            connection.state = ClientConnection.State.ENDED;
+        }
+    }
+
+    /** Ends the connections whose tokens are revoked in table. */
+    void endRevokedConnections(TokenTable table) {
+        for (ClientConnection connection : connections.values()) {
+            if (connection.isOpen() && table.findValidToken(connection.getToken().hash()) == null) {
+                connection.isRevoked = true;
+                if (connection.readPermits[ReadPermits.Kind.QUERIES.ordinal()] == 0) {
+                    endRevokedConnection(connection);
+                } else {
+                    // The pending request may be this very revocation, whose reply follows the table.
+                    timers.scheduleAt(runtime.getNanoTime() + REVOCATION_REPLY_NANOS, () -> endRevokedConnection(connection));
+                }
+            }
+        }
+    }
+
+    private void endRevokedConnection(ClientConnection connection) {
+        output.endConnection(connection, ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+    }
+
+    private void handleFrame(ClientConnection connection, ByteReader frame) {
+        try {
+            switch (connection.state) {
+                case OPEN -> dispatchFrame(connection, frame);
+                case AWAITING_HELLO -> startAuthentication(connection, frame);
+                case AUTHENTICATING -> holdFrame(connection, frame);
+                case ENDED -> {}
+            }
+        } catch (MalformedDataException e) {
+            output.endConnection(connection, ErrorCode.INVALID_REQUEST, "malformed frame: " + e.getMessage());
+        }
+    }
+
+    private void dispatchFrame(ClientConnection connection, ByteReader frame) {
+        if (connection.isRevoked) {
+            endRevokedConnection(connection);
+            return;
+        }
+        if (frame.getRemaining() > FrameLimits.MAX_CLIENT_FRAME_BYTES) {
+            throw new MalformedDataException(
+                    "length=" + frame.getRemaining() + " exceeds " + FrameLimits.MAX_CLIENT_FRAME_BYTES + " bytes");
+        }
+        int type = frame.readByte();
+        switch (type) {
+            case FrameType.SUBMIT -> submissionHandler.onFrame(connection, frame);
+            case FrameType.REQUEST -> requestHandler.onFrame(connection, frame);
+            case FrameType.PING -> output.sendPong(connection);
+            default -> throw new MalformedDataException("unexpected type=" + type);
+        }
+    }
+
+    private void startAuthentication(ClientConnection connection, ByteReader frame) {
+        if (frame.readByte() != FrameType.HELLO) {
+            output.endConnection(connection, ErrorCode.UNAUTHENTICATED, "the first frame must be HELLO");
+            return;
+        }
+        Hello hello = Hello.decode(frame);
+        if (hello.version() != Hello.VERSION) {
+            String message = "protocol version=" + hello.version() + " is not supported; use " + Hello.VERSION;
+            output.endConnection(connection, ErrorCode.UNSUPPORTED_VERSION, message);
+            return;
+        }
+        if (connections.size() > settings.maxConnections()) {
+            String message = "the gateway has its limit of " + settings.maxConnections() + " connections";
+            output.endConnection(connection, ErrorCode.OVERLOADED, message);
+            return;
+        }
+        String hash = TokenSecrets.hashSecret(hello.token());
+        if (!acceptToken(connection, hash)) {
+            // The token may have just been created elsewhere. The leader's table precedes its answer to this request.
+            connection.state = ClientConnection.State.AUTHENTICATING;
+            sequencer.requestReadPosition(position -> finishAuthentication(connection, hash, position));
+        }
+    }
+
+    private boolean acceptToken(ClientConnection connection, String hash) {
+        TokenTable table = sequencer.getTokenTable();
+        Token token = table == null ? null : table.findValidToken(hash);
+        if (token == null) {
+            return false;
+        }
+        connection.markAuthenticated(token);
+        Reply.TokenInfo info = TokenAdministration.describeToken(token);
+        output.sendWelcome(
+                connection, new Welcome(runtime.getCluster().ledgers(), info.principal(), info.role(), info.scope()));
+        return true;
+    }
+
+    private void finishAuthentication(ClientConnection connection, String hash, long readPosition) {
+        if (connection.state == ClientConnection.State.AUTHENTICATING && !acceptToken(connection, hash)) {
+            if (readPosition == SequencerClient.NO_POSITION) {
+                String message = "this gateway does not know the token, and no sequencer leader answers";
+                output.endConnection(connection, ErrorCode.SEQUENCER_UNAVAILABLE, message);
+            } else {
+                output.endConnection(connection, ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+            }
+        }
+        connection.heldFrames.forEach(frame -> handleFrame(connection, frame));
+        connection.heldFrames.clear();
+        heldBytes -= connection.heldBytes;
+        connection.heldBytes = 0;
+    }
+
+    private void holdFrame(ClientConnection connection, ByteReader frame) {
+        int byteCount = frame.getArray().length + HELD_FRAME_OVERHEAD_BYTES;
+        if (heldBytes + byteCount > settings.maxBufferedBytes()) {
+            String message = "input that awaits authentication exceeds " + settings.maxBufferedBytes() + " bytes";
+            output.endConnection(connection, ErrorCode.OVERLOADED, message);
+            return;
+        }
+        connection.heldFrames.add(frame);
+        connection.heldBytes += byteCount;
+        heldBytes += byteCount;
+    }
+}

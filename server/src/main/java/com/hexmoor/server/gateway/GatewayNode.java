@@ -1,0 +1,171 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.sequencer.TokenTable;
+import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The node that clients talk to. It keeps no durable state. This class connects the gateway's parts and routes
+ * messages to them.
+ */
+public final class GatewayNode implements Node {
+    /** How long a graceful stop waits for the results of admitted work. */
+    private static final long DRAIN_TIMEOUT_NANOS = 3_000_000_000L;
+
+    private static final long DRAIN_POLL_NANOS = 20_000_000;
+
+    private final NodeRuntime runtime;
+    private final Timers timers = new Timers();
+    private final SequencerClient sequencer;
+    private final RelayViews relayViews;
+    private final AdmissionControl admission;
+    private final ClientOutput output;
+    private final OutcomeTracker tracker;
+    private final SubmissionHandler submissions;
+    private final ReadPositions positions;
+    private final BalanceReads balanceReads;
+    private final RequestHandler requests;
+    private final ClientConnections connections;
+    private final Events events = new Events();
+    private boolean isShuttingDown;
+
+    public GatewayNode(NodeRuntime runtime) {
+        this.runtime = runtime;
+        GatewaySettings settings = GatewaySettings.readFrom(runtime);
+        long session = runtime.getRandom().nextLong() | 1;
+        sequencer = new SequencerClient(runtime, session, events);
+        relayViews = new RelayViews(runtime, session);
+        admission = new AdmissionControl(runtime, settings, sequencer, relayViews);
+        output = new ClientOutput(runtime, settings, timers);
+        tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
+        submissions = new SubmissionHandler(runtime, settings, sequencer, admission, tracker, output);
+        positions = new ReadPositions(sequencer, relayViews, tracker);
+        balanceReads = new BalanceReads(runtime, settings, relayViews, timers);
+        var queries = new ScopedQueries(runtime, sequencer, positions);
+        var tokens = new TokenAdministration(runtime, sequencer, positions);
+        requests = new RequestHandler(runtime, settings, timers, output, positions, balanceReads, queries, tokens);
+        connections =
+                new ClientConnections(runtime, settings, sequencer, timers, output, submissions::onSubmit, requests::onRequest);
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        if (link.getPeer() == Link.CLIENT) {
+            connections.onFrame(link, message);
+            return;
+        }
+        int type = message.readByte();
+        if (SequencerClient.isOwnMessage(type)) {
+            sequencer.onMessage(link, type, message);
+            return;
+        }
+        switch (type) {
+            case MessageType.RESULTS -> ResultStream.decode(message, events);
+            case MessageType.HEALTH -> relayViews.onHealth(link, ClusterHealth.decode(message));
+            case MessageType.OUTCOMES -> {
+                message.readVarint();
+                ResultStream.decode(message, events);
+            }
+            default -> throw new MalformedDataException("a gateway does not handle message type=" + type);
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        connections.onClosed(link);
+    }
+
+    @Override
+    public long doWork(long nowNanos) {
+        timers.runExpired(nowNanos);
+        admission.doWork(nowNanos);
+        long deadlineNanos = submissions.doWork(nowNanos);
+        refuseHeldOperations();
+        deadlineNanos = Math.min(deadlineNanos, sequencer.doWork(nowNanos));
+        relayViews.doWork(nowNanos, sequencer.getCommittedPosition());
+        deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
+        return Math.min(deadlineNanos, timers.getNextDeadline());
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        var problems = new ArrayList<String>();
+        if (isShuttingDown) {
+            problems.add("the gateway is shutting down");
+        }
+        if (!sequencer.isLeaderKnown()) {
+            problems.add("waiting for a sequencer leader");
+        } else if (sequencer.getTokenTable() == null) {
+            problems.add("waiting for the token table from the sequencer leader");
+        }
+        if (relayViews.getLastReportNanos() == 0 || admission.isRelayOutage()) {
+            problems.add("waiting for a health report from any relay");
+        }
+        boolean isReady = problems.isEmpty();
+        problems.addAll(admission.describeProblems());
+        return new NodeStatus(isReady, false, positions.getKnownPosition(), List.of(), problems);
+    }
+
+    @Override
+    public void shutDown(Runnable onStopped) {
+        isShuttingDown = true;
+        admission.refuseAllOperations();
+        drainWork(runtime.getNanoTime() + DRAIN_TIMEOUT_NANOS, onStopped);
+    }
+
+    private void drainWork(long deadlineNanos, Runnable onStopped) {
+        long nowNanos = runtime.getNanoTime();
+        boolean isDrained = nowNanos >= deadlineNanos || (admission.getOperationsInFlight() == 0 && requests.isIdle());
+        // One more interval after the last result lets the transport deliver it.
+        timers.scheduleAt(nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));
+    }
+
+    private void refuseHeldOperations() {
+        Reply.Failure refusal = admission.getSequencerRefusal();
+        if (refusal != null) {
+            sequencer.discardUnsentChunks();
+            tracker.refuseUnsentChunks(sequencer.getLastSentSequenceNumber(), refusal);
+        }
+    }
+
+    /** Receives what the sequencer leader, the relays and the replicas report. */
+    private final class Events implements SequencerClient.Listener, ResultStream.Handler {
+        @Override
+        public void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis) {
+            tracker.onPlacement(sequenceNumber, firstPosition, timeMillis);
+        }
+
+        @Override
+        public void onTokenTableChanged(TokenTable table) {
+            connections.endRevokedConnections(table);
+        }
+
+        @Override
+        public void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
+            tracker.onPlacement(sequenceNumber, firstPosition, timeMillis);
+        }
+
+        @Override
+        public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+            tracker.onOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
+
+        @Override
+        public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
+            balanceReads.onBalance(token, position, state, balance, overdraftLimit);
+        }
+    }
+}

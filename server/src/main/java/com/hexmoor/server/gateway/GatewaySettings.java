@@ -1,0 +1,67 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.SequencerClient;
+
+/**
+ * A gateway's tunable values.
+ *
+ * @param tickNanos the interval at which chunks, result frames and balance reads are sent under load
+ * @param outageHoldNanos how long operations are held while no leader takes chunks, or no relay reports
+ * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
+ * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
+ * @param targetDelayMillis the queueing delay that load shedding holds
+ * @param overloadGraceNanos how long the delay must exceed its target before shedding starts
+ * @param minOperationsInFlight the number of unanswered operations below which nothing is shed
+ * @param maxOperationsInFlight the limit on unanswered operations; one connection may use half
+ * @param maxUnplacedBytes the limit on chunks that wait for the sequencer
+ * @param maxBalanceItems the limit on accounts in unanswered balance reads; one connection may use half
+ * @param maxQueries the limit on other unanswered requests; one connection may use half
+ * @param maxClientQueuedBytes the unread output at which a connection is closed
+ * @param maxBufferedBytes the limit on all clients' unread output, and on input that awaits authentication
+ */
+record GatewaySettings(
+        long tickNanos,
+        int maxChunkBytes,
+        long outageHoldNanos,
+        long outcomeFetchNanos,
+        long readHedgeNanos,
+        int targetDelayMillis,
+        long overloadGraceNanos,
+        int minOperationsInFlight,
+        long maxOperationsInFlight,
+        long maxUnplacedBytes,
+        long maxBalanceItems,
+        int maxQueries,
+        int maxConnections,
+        long maxClientQueuedBytes,
+        long maxBufferedBytes) {
+    static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** Limits derived from a smaller heap would be below the size of a single request. */
+    private static final long MIN_SIZING_BYTES = 64 << 20;
+
+    static GatewaySettings readFrom(NodeRuntime runtime) {
+        Settings settings = runtime.getCluster().settings();
+        long memoryBytes = Math.max(runtime.getMemoryBytes(), MIN_SIZING_BYTES);
+        int gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
+        return new GatewaySettings(
+                settings.getLong("gateway_tick_micros", 1000) * 1000,
+                Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
+                settings.getLong("gateway_outage_hold_millis", 2000) * NANOS_PER_MILLI,
+                settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,
+                settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
+                settings.getInt("gateway_target_delay_millis", 50),
+                settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
+                settings.getInt("gateway_min_operations_in_flight", Math.max(10_000, 60_000 / gatewayCount)),
+                settings.getLong("gateway_max_operations_in_flight", Math.min(memoryBytes / 512, 4_000_000)),
+                settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
+                settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),
+                settings.getInt("gateway_max_queries", 2048),
+                settings.getInt("gateway_max_connections", 50_000),
+                settings.getLong("gateway_max_client_queued_bytes", Math.min(memoryBytes / 8, 32 << 20)),
+                settings.getLong("gateway_max_buffered_bytes", memoryBytes / 8));
+    }
+}

@@ -1,0 +1,189 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Gives every admitted operation exactly one result: the first outcome from any source, a timeout, or a refusal if its
+ * chunk was never sent.
+ */
+final class OutcomeTracker {
+    private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
+    private static final int MAX_FETCH_BACKOFF_SHIFT = 2;
+
+    private final NodeRuntime runtime;
+    private final GatewaySettings settings;
+    private final AdmissionControl admission;
+    private final ClientOutput output;
+    private final OutcomeFetcher fetcher;
+
+    /** By sequence number. */
+    private final TreeMap<Long, TrackedChunk> unplacedChunks = new TreeMap<>();
+
+    /** In position order. Answered chunks stay until the next sweep. */
+    private final List<TrackedChunk> placedChunks = new ArrayList<>();
+
+    /** Outcomes come in runs of near positions, so most lookups end at this index. */
+    private int recentIndex;
+
+    private long nextSweepNanos;
+    private long highestPosition;
+
+    OutcomeTracker(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            AdmissionControl admission,
+            ClientOutput output,
+            OutcomeFetcher fetcher) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.admission = admission;
+        this.output = output;
+        this.fetcher = fetcher;
+    }
+
+    /** Returns the highest position of a placed chunk, which is committed. */
+    long getHighestPosition() {
+        return highestPosition;
+    }
+
+    void addChunk(TrackedChunk chunk) {
+        unplacedChunks.put(chunk.sequenceNumber, chunk);
+    }
+
+    /** Handles a placement from the leader or a relay. A relay may skip some, so they can come out of order. */
+    void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
+        TrackedChunk chunk = unplacedChunks.remove(sequenceNumber);
+        if (chunk == null) {
+            return;
+        }
+        chunk.firstPosition = firstPosition;
+        chunk.timeMillis = timeMillis;
+        chunk.nextFetchNanos = runtime.getNanoTime() + settings.outcomeFetchNanos();
+        highestPosition = Math.max(highestPosition, firstPosition + chunk.operationCount - 1);
+        placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
+    }
+
+    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        if (recentIndex >= placedChunks.size() || !placedChunks.get(recentIndex).containsPosition(position)) {
+            int floorIndex = findFloorIndex(position);
+            if (floorIndex < 0 || !placedChunks.get(floorIndex).containsPosition(position)) {
+                return;
+            }
+            recentIndex = floorIndex;
+        }
+        TrackedChunk chunk = placedChunks.get(recentIndex);
+        int index = chunk.findEntry(position);
+        if (index < 0) {
+            return;
+        }
+        Submission submission = chunk.removeEntry(index);
+        admission.releaseOperation(submission.connection());
+        boolean isDuplicate = Outcome.isDuplicate(outcome);
+        output.addOutcome(
+                submission.connection(),
+                submission.firstOperationNumber() + chunk.getItemIndex(index),
+                outcome,
+                isDuplicate ? originalPosition : position,
+                isDuplicate ? originalTimeMillis : chunk.timeMillis);
+    }
+
+    /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */
+    void refuseUnsentChunks(long lastSentSequenceNumber, Reply.Failure refusal) {
+        Map<Long, TrackedChunk> unsentChunks = unplacedChunks.tailMap(lastSentSequenceNumber, false);
+        for (TrackedChunk chunk : unsentChunks.values()) {
+            for (int index = 0; index < chunk.getEntryCount(); index++) {
+                if (chunk.getSubmission(index) != null) {
+                    failEntry(chunk, index, refusal);
+                }
+            }
+        }
+        unsentChunks.clear();
+    }
+
+    long doWork(long nowNanos) {
+        if (unplacedChunks.isEmpty() && placedChunks.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextSweepNanos) {
+            nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+            unplacedChunks.values().removeIf(chunk -> sweepChunk(chunk, nowNanos));
+            placedChunks.removeIf(chunk -> sweepChunk(chunk, nowNanos));
+            fetcher.sendRequests();
+        }
+        return nextSweepNanos;
+    }
+
+    /** Runs chunk's timers, and returns whether it is answered. */
+    private boolean sweepChunk(TrackedChunk chunk, long nowNanos) {
+        if (nowNanos >= chunk.earliestDeadlineNanos) {
+            expireEntries(chunk, nowNanos);
+        }
+        if (nowNanos >= chunk.nextFetchNanos && !chunk.isAnswered()) {
+            expireEntries(chunk, nowNanos);
+            chunk.compactEntries();
+            fetcher.addChunk(chunk);
+            int backoffShift = Math.min(chunk.fetchCount++, MAX_FETCH_BACKOFF_SHIFT);
+            // Rounded down, so that the chunks that wait long share their requests.
+            long dueNanos = nowNanos + (settings.outcomeFetchNanos() << backoffShift);
+            chunk.nextFetchNanos = dueNanos - dueNanos % (settings.outcomeFetchNanos() / 2 + 1);
+        }
+        return chunk.isAnswered();
+    }
+
+    /** Times out the entries whose deadline has passed or whose connection has ended. */
+    private void expireEntries(TrackedChunk chunk, long nowNanos) {
+        chunk.earliestDeadlineNanos = Long.MAX_VALUE;
+        Reply.Failure timeout = null;
+        int timeoutMillis = 0;
+        for (int index = 0; index < chunk.getEntryCount(); index++) {
+            Submission submission = chunk.getSubmission(index);
+            if (submission == null) {
+                continue;
+            }
+            if (nowNanos < submission.deadlineNanos() && submission.connection().isOpen()) {
+                chunk.earliestDeadlineNanos = Math.min(chunk.earliestDeadlineNanos, submission.deadlineNanos());
+                continue;
+            }
+            if (timeout == null || timeoutMillis != submission.timeoutMillis()) {
+                timeoutMillis = submission.timeoutMillis();
+                timeout = createTimeout(chunk, timeoutMillis);
+            }
+            failEntry(chunk, index, timeout);
+        }
+    }
+
+    private static Reply.Failure createTimeout(TrackedChunk chunk, int timeoutMillis) {
+        String stage = chunk.firstPosition == TrackedChunk.NOT_PLACED
+                ? "the sequencer did not confirm the operation"
+                : "the operation is sequenced, but its outcome was not known";
+        return new Reply.Failure(ErrorCode.TIMEOUT, stage + " within " + timeoutMillis + " ms; retry with the same id");
+    }
+
+    private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
+        Submission submission = chunk.removeEntry(index);
+        admission.releaseOperation(submission.connection());
+        output.addError(submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
+    }
+
+    /** Returns the index of the last placed chunk that starts at or before position, or -1. */
+    private int findFloorIndex(long position) {
+        int low = 0;
+        int high = placedChunks.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            if (placedChunks.get(middle).firstPosition <= position) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return high;
+    }
+}

@@ -1,0 +1,131 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.Locale;
+
+/** Validates, authorizes and admits REQUEST frames, and routes each to the component that answers it. */
+final class RequestHandler {
+    /** A request's fixed cost in memory, counted in balance items. */
+    private static final int REQUEST_OVERHEAD_ITEMS = 3;
+
+    private static final Reply.Failure BACKLOGGED =
+            new Reply.Failure(ErrorCode.OVERLOADED, "the connection has not read its earlier replies");
+
+    private final NodeRuntime runtime;
+    private final Timers timers;
+    private final ClientOutput output;
+    private final ReadPositions positions;
+    private final BalanceReads balanceReads;
+    private final ScopedQueries queries;
+    private final TokenAdministration tokens;
+    private final RequestValidator validator;
+    private final AccessPolicy policy;
+    private final ReadPermits permits;
+
+    RequestHandler(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            Timers timers,
+            ClientOutput output,
+            ReadPositions positions,
+            BalanceReads balanceReads,
+            ScopedQueries queries,
+            TokenAdministration tokens) {
+        this.runtime = runtime;
+        this.timers = timers;
+        this.output = output;
+        this.positions = positions;
+        this.balanceReads = balanceReads;
+        this.queries = queries;
+        this.tokens = tokens;
+        validator = new RequestValidator(runtime.getCluster().ledgers().size());
+        policy = new AccessPolicy(runtime.getCluster().ledgers());
+        permits = new ReadPermits(runtime, settings);
+    }
+
+    boolean isIdle() {
+        return permits.isIdle();
+    }
+
+    /** Handles a REQUEST frame after its type byte. A malformed body fails only that request. */
+    void onRequest(ClientConnection connection, ByteReader frame) {
+        long requestId = frame.readVarint();
+        int timeoutMillis = frame.readVarintAsInt();
+        Request request;
+        try {
+            request = Request.decode(frame);
+        } catch (MalformedDataException e) {
+            var failure = new Reply.Failure(ErrorCode.INVALID_REQUEST, "malformed request: " + e.getMessage());
+            output.sendReply(connection, requestId, failure);
+            return;
+        }
+        ReadPermits.Kind kind =
+                request instanceof Request.ReadBalances ? ReadPermits.Kind.BALANCE_ITEMS : ReadPermits.Kind.QUERIES;
+        int permitCount = countPermits(request);
+        Reply.Failure refusal = validator.findDefect(request);
+        if (refusal == null) {
+            refusal = policy.checkRequest(connection.getToken(), request);
+        }
+        if (refusal == null) {
+            refusal = output.isBacklogged(connection)
+                    ? BACKLOGGED
+                    : permits.acquirePermits(connection, kind, permitCount);
+        }
+        if (refusal != null) {
+            output.sendReply(connection, requestId, refusal);
+            return;
+        }
+        var call = new PendingCall(connection.getToken(), timeoutMillis, runtime.getNanoTime(), timers, reply -> {
+            permits.releasePermits(connection, kind, permitCount);
+            output.sendReply(connection, requestId, reply);
+        });
+        routeRequest(call, request);
+    }
+
+    /** A query costs one permit, and one more for every 250 items that its page may hold. */
+    private static int countPermits(Request request) {
+        return switch (request) {
+            case Request.ReadBalances read -> REQUEST_OVERHEAD_ITEMS + read.accounts().size();
+            case Request.ReadStatement read -> 1 + read.limit() / 250;
+            case Request.ListAccounts list -> 1 + list.limit() / 250;
+            case Request.ReadLog read -> 1 + read.limit() / 250;
+            default -> 1;
+        };
+    }
+
+    private void routeRequest(PendingCall call, Request request) {
+        switch (request) {
+            case Request.ReadPosition _ ->
+                positions.resolvePosition(call, Request.LATEST, position -> call.sendReply(new Reply.Position(position)));
+            case Request.ReadBalances read ->
+                positions.resolvePosition(
+                        call, read.minPosition(), position -> balanceReads.startRead(call, read.accounts(), position));
+            case Request.LookupTransfer lookup -> queries.lookUpTransfer(call, lookup);
+            case Request.ReadStatement read -> queries.readStatement(call, read);
+            case Request.ListAccounts list -> queries.listAccounts(call, list);
+            case Request.ReadTotals read -> queries.readTotals(call, read);
+            case Request.ReadLog read -> queries.readLog(call, read);
+            case Request.ListNodes _ -> call.sendReply(listNodes());
+            case Request.CreateToken create -> tokens.createToken(call, create);
+            case Request.ListTokens _ -> tokens.listTokens(call);
+            case Request.RevokeToken revoke -> tokens.revokeToken(call, revoke.tokenId());
+        }
+    }
+
+    private Reply.Nodes listNodes() {
+        return new Reply.Nodes(runtime.getCluster().nodes().stream()
+                .map(node -> new Reply.NodeInfo(
+                        node.id(),
+                        node.role().name().toLowerCase(Locale.ROOT),
+                        node.zone(),
+                        node.host(),
+                        node.httpPort(),
+                        node.ledgers()))
+                .toList());
+    }
+}

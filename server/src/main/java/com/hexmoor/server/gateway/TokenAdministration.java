@@ -1,0 +1,105 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.Scope;
+import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.sequencer.Token;
+import com.hexmoor.server.sequencer.TokenTable;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Creates, lists and revokes tokens for an authorized caller. */
+final class TokenAdministration {
+    private static final Pattern TOKEN_ID = Pattern.compile("[0-9]{1,18}");
+
+    private final NodeRuntime runtime;
+    private final SequencerClient sequencer;
+    private final ReadPositions positions;
+
+    TokenAdministration(NodeRuntime runtime, SequencerClient sequencer, ReadPositions positions) {
+        this.runtime = runtime;
+        this.sequencer = sequencer;
+        this.positions = positions;
+    }
+
+    static Reply.TokenInfo describeToken(Token token) {
+        List<ScopeRange> scope = token.scope().ranges().stream()
+                .map(range -> new ScopeRange(range.ledger(), range.firstAccount(), range.lastAccount()))
+                .toList();
+        return new Reply.TokenInfo(
+                Long.toString(token.id()),
+                token.principal(),
+                TokenRole.valueOf(token.role().name()),
+                scope);
+    }
+
+    void createToken(PendingCall call, Request.CreateToken request) {
+        String secret = TokenSecrets.createSecret(runtime.getRandom());
+        var scope = new Scope(request.scope().stream()
+                .map(range -> new Scope.Range(range.ledger(), range.firstAccount(), range.lastAccount()))
+                .toList());
+        runWithCurrentTable(
+                call,
+                table -> sequencer.createToken(
+                        TokenSecrets.hashSecret(secret),
+                        request.principal(),
+                        Token.Role.valueOf(request.role().name()),
+                        scope,
+                        token -> call.sendReply(new Reply.CreatedToken(describeToken(token), secret))));
+    }
+
+    void listTokens(PendingCall call) {
+        runWithCurrentTable(
+                call,
+                table -> call.sendReply(new Reply.Tokens(table.getTokens().stream()
+                        .filter(token -> !token.revoked())
+                        .map(TokenAdministration::describeToken)
+                        .toList())));
+    }
+
+    void revokeToken(PendingCall call, String tokenId) {
+        runWithCurrentTable(call, table -> {
+            Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
+            if (token == null) {
+                call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
+            } else if (isLastAdministrator(token, table)) {
+                String message = "token " + tokenId + " is the last unscoped admin token; create another first";
+                call.sendFailure(ErrorCode.INVALID_REQUEST, message);
+            } else {
+                sequencer.revokeToken(
+                        token.id(), revoked -> call.sendReply(new Reply.Tokens(List.of(describeToken(token)))));
+            }
+        });
+    }
+
+    private static boolean isLastAdministrator(Token candidate, TokenTable table) {
+        return table.getTokens().stream()
+                .filter(token -> !token.revoked()
+                        && token.role() == Token.Role.ADMIN
+                        && token.scope().isUnrestricted())
+                .toList()
+                .equals(List.of(candidate));
+    }
+
+    /**
+     * Waits for the leader first. A command is then not queued during an outage, to take effect long after its
+     * timeout, and a caller whose revocation this gateway had missed cannot create itself a new token.
+     */
+    private void runWithCurrentTable(PendingCall call, Consumer<TokenTable> action) {
+        positions.resolvePosition(call, Request.LATEST, position -> {
+            TokenTable table = Objects.requireNonNull(sequencer.getTokenTable());
+            if (table.findValidToken(call.getToken().hash()) == null) {
+                call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            } else {
+                action.accept(table);
+            }
+        });
+    }
+}
