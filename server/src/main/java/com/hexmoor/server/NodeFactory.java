@@ -1,5 +1,6 @@
 package com.hexmoor.server;
 
+import com.hexmoor.server.gateway.GatewayNode;
 import com.hexmoor.server.ledger.LedgerNode;
 import com.hexmoor.server.relay.RelayNode;
 import com.hexmoor.server.runtime.Node;
@@ -17,7 +18,7 @@ public final class NodeFactory {
 
             case LEDGER, STANDBY -> new LedgerNode(runtime);
 
-            case GATEWAY -> failUnregistered("GatewayNode");
+            case GATEWAY -> new GatewayNode(runtime);
         };
     }
 

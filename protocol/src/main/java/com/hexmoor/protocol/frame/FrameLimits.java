@@ -8,6 +8,9 @@ public final class FrameLimits {
     /** The most operations in a submission, accounts in a balance read, or items in a page. */
     public static final int MAX_ITEMS = 10_000;
 
+    /** A page of the published order may be larger, because each costs a round trip to every ledger. */
+    public static final int MAX_LOG_RECORDS = 100_000;
+
     /** A longer timeout is shortened to this. */
     public static final int MAX_TIMEOUT_MILLIS = 600_000;
 

@@ -50,7 +50,13 @@ public final class RecordPage {
 
         /** Adds a record whose payload is a varint principal and an operation. */
         public void addRecord(
-                long position, long timeMillis, int outcome, long originalPosition, byte[] payload, int offset, int length) {
+                long position,
+                long timeMillis,
+                int outcome,
+                long originalPosition,
+                byte[] payload,
+                int offset,
+                int length) {
             out.writeVarint(position - lastPosition).writeSignedVarint(timeMillis - lastTimeMillis);
             out.writeVarint(outcome);
             if (Outcome.isDuplicate(outcome)) {

@@ -21,10 +21,10 @@ public sealed interface Reply {
             case Position.KIND -> new Position(in.readVarint());
             case Balances.KIND -> new Balances(in.readVarint(), Lists.decode(in, () -> Account.decode(in)));
             case Records.KIND -> new Records(in.readVarint(), Lists.decode(in, in::readString), RecordPage.decode(in));
-            case Statement.KIND -> new Statement(
-                    in.readVarint(), Lists.decode(in, () -> Entry.decode(in)), in.readString());
-            case Accounts.KIND -> new Accounts(
-                    in.readVarint(), Lists.decode(in, () -> Account.decode(in)), in.readSignedVarint());
+            case Statement.KIND ->
+                new Statement(in.readVarint(), Lists.decode(in, () -> Entry.decode(in)), in.readString());
+            case Accounts.KIND ->
+                new Accounts(in.readVarint(), Lists.decode(in, () -> Account.decode(in)), in.readSignedVarint());
             case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
@@ -163,7 +163,10 @@ public sealed interface Reply {
     /** An account's values at the reply's position. */
     record Account(long number, long balance, long overdraftLimit, int state) {
         void encode(ByteWriter out) {
-            out.writeVarint(number).writeSignedVarint(balance).writeVarint(overdraftLimit).writeByte(state);
+            out.writeVarint(number)
+                    .writeSignedVarint(balance)
+                    .writeVarint(overdraftLimit)
+                    .writeByte(state);
         }
 
         static Account decode(ByteReader in) {
@@ -222,7 +225,11 @@ public sealed interface Reply {
     /** A node; role is in lower case, and ledgers lists its replicas. */
     record NodeInfo(String id, String role, int zone, String host, int httpPort, List<Integer> ledgers) {
         void encode(ByteWriter out) {
-            out.writeString(id).writeString(role).writeVarint(zone).writeString(host).writeVarint(httpPort);
+            out.writeString(id)
+                    .writeString(role)
+                    .writeVarint(zone)
+                    .writeString(host)
+                    .writeVarint(httpPort);
             Lists.encode(ledgers, out, ledger -> out.writeVarint(ledger));
         }
 

@@ -22,21 +22,32 @@ public sealed interface Request {
         int kind = in.readByte();
         return switch (kind) {
             case ReadPosition.KIND -> new ReadPosition();
-            case ReadBalances.KIND -> new ReadBalances(
-                    in.readSignedVarint(),
-                    Lists.decode(in, FrameLimits.MAX_ITEMS, () -> new AccountKey(in.readVarintAsInt(), in.readVarint())));
-            case LookupTransfer.KIND -> new LookupTransfer(
-                    in.readSignedVarint(), in.readVarintAsInt(), in.readLong(), in.readLong(), in.readString());
-            case ReadStatement.KIND -> new ReadStatement(
-                    in.readSignedVarint(),
-                    in.readVarintAsInt(),
-                    in.readVarint(),
-                    in.readSignedVarint(),
-                    in.readSignedVarint(),
-                    in.readString(),
-                    in.readVarintAsInt());
-            case ListAccounts.KIND -> new ListAccounts(
-                    in.readSignedVarint(), in.readVarintAsInt(), in.readVarint(), in.readVarintAsInt(), in.readString());
+            case ReadBalances.KIND ->
+                new ReadBalances(
+                        in.readSignedVarint(),
+                        Lists.decode(
+                                in,
+                                FrameLimits.MAX_ITEMS,
+                                () -> new AccountKey(in.readVarintAsInt(), in.readVarint())));
+            case LookupTransfer.KIND ->
+                new LookupTransfer(
+                        in.readSignedVarint(), in.readVarintAsInt(), in.readLong(), in.readLong(), in.readString());
+            case ReadStatement.KIND ->
+                new ReadStatement(
+                        in.readSignedVarint(),
+                        in.readVarintAsInt(),
+                        in.readVarint(),
+                        in.readSignedVarint(),
+                        in.readSignedVarint(),
+                        in.readString(),
+                        in.readVarintAsInt());
+            case ListAccounts.KIND ->
+                new ListAccounts(
+                        in.readSignedVarint(),
+                        in.readVarintAsInt(),
+                        in.readVarint(),
+                        in.readVarintAsInt(),
+                        in.readString());
             case ReadTotals.KIND -> new ReadTotals(in.readSignedVarint(), (int) in.readSignedVarint(), in.readString());
             case ReadLog.KIND -> new ReadLog(in.readVarint(), in.readVarintAsInt());
             case ListNodes.KIND -> new ListNodes();
@@ -94,13 +105,22 @@ public sealed interface Request {
      * @param cursor empty for the first page, and then the previous page's nextCursor
      */
     record ReadStatement(
-            long minPosition, int ledger, long account, long fromTimeMillis, long toTimeMillis, String cursor, int limit)
+            long minPosition,
+            int ledger,
+            long account,
+            long fromTimeMillis,
+            long toTimeMillis,
+            String cursor,
+            int limit)
             implements Request {
         private static final int KIND = 4;
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeSignedVarint(minPosition).writeVarint(ledger).writeVarint(account);
+            out.writeByte(KIND)
+                    .writeSignedVarint(minPosition)
+                    .writeVarint(ledger)
+                    .writeVarint(account);
             out.writeSignedVarint(fromTimeMillis).writeSignedVarint(toTimeMillis);
             out.writeString(cursor).writeVarint(limit);
         }
@@ -132,7 +152,10 @@ public sealed interface Request {
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeSignedVarint(position).writeSignedVarint(ledger).writeString(nodeId);
+            out.writeByte(KIND)
+                    .writeSignedVarint(position)
+                    .writeSignedVarint(ledger)
+                    .writeString(nodeId);
         }
     }
 

@@ -10,7 +10,9 @@ public record ScopeRange(int ledger, long firstAccount, long lastAccount) {
         Lists.encode(
                 scope,
                 out,
-                range -> out.writeVarint(range.ledger).writeVarint(range.firstAccount).writeVarint(range.lastAccount));
+                range -> out.writeVarint(range.ledger)
+                        .writeVarint(range.firstAccount)
+                        .writeVarint(range.lastAccount));
     }
 
     public static List<ScopeRange> decodeList(ByteReader in) {

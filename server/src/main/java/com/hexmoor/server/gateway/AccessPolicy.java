@@ -79,7 +79,8 @@ final class AccessPolicy {
     private Reply.@Nullable Failure checkAccount(Token token, int ledger, long account) {
         return token.scope().allowsAccount(ledger, account)
                 ? null
-                : createForbidden("account " + ledgerCodes.get(ledger) + ":" + account + " is outside the token's scope");
+                : createForbidden(
+                        "account " + ledgerCodes.get(ledger) + ":" + account + " is outside the token's scope");
     }
 
     private static Reply.@Nullable Failure checkRole(Token token, Token.Role requiredRole) {

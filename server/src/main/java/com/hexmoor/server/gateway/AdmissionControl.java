@@ -86,7 +86,9 @@ final class AdmissionControl {
         gatewayFull = createOverloaded("the gateway has its limit of " + limit + " unanswered operations");
         connectionFull = createOverloaded("the connection has its limit of " + limit / 2 + " unanswered operations");
         runtime.registerMetric(
-                "hexmoor_gateway_operations_in_flight", "Admitted operations without a result", () -> operationsInFlight);
+                "hexmoor_gateway_operations_in_flight",
+                "Admitted operations without a result",
+                () -> operationsInFlight);
     }
 
     /** Counts operation as in flight and returns null, or returns why it is refused. */

@@ -85,7 +85,8 @@ final class BalanceReads {
         this.relayViews = relayViews;
         this.timers = timers;
         tick = new Tick(settings.tickNanos(), this::sendAttempts);
-        List<Integer> relayZones = relayViews.getRelays().stream().map(NodeConfig::zone).toList();
+        List<Integer> relayZones =
+                relayViews.getRelays().stream().map(NodeConfig::zone).toList();
         relayCount = relayZones.size();
         ownRelayIndex = Math.max(0, relayZones.indexOf(runtime.getSelf().zone()));
         runtime.registerMetric("hexmoor_gateway_read_hedges_total", "Balance reads repeated", () -> hedgeCount);

@@ -71,13 +71,15 @@ final class ClientConnections {
     /** Ends the connections whose tokens are revoked in table. */
     void endRevokedConnections(TokenTable table) {
         for (ClientConnection connection : connections.values()) {
-            if (connection.isOpen() && table.findValidToken(connection.getToken().hash()) == null) {
+            if (connection.isOpen()
+                    && table.findValidToken(connection.getToken().hash()) == null) {
                 connection.isRevoked = true;
                 if (connection.readPermits[ReadPermits.Kind.QUERIES.ordinal()] == 0) {
                     endRevokedConnection(connection);
                 } else {
                     // The pending request may be this very revocation, whose reply follows the table.
-                    timers.scheduleAt(runtime.getNanoTime() + REVOCATION_REPLY_NANOS, () -> endRevokedConnection(connection));
+                    timers.scheduleAt(
+                            runtime.getNanoTime() + REVOCATION_REPLY_NANOS, () -> endRevokedConnection(connection));
                 }
             }
         }

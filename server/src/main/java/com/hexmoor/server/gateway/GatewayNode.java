@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.query.QueryService;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -35,6 +36,7 @@ public final class GatewayNode implements Node {
     private final SubmissionHandler submissions;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
+    private final QueryService queryService;
     private final RequestHandler requests;
     private final ClientConnections connections;
     private final Events events = new Events();
@@ -52,11 +54,12 @@ public final class GatewayNode implements Node {
         submissions = new SubmissionHandler(runtime, settings, sequencer, admission, tracker, output);
         positions = new ReadPositions(sequencer, relayViews, tracker);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers);
-        var queries = new ScopedQueries(runtime, sequencer, positions);
+        queryService = new QueryService(runtime, relayViews::getMergedHealth);
+        var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(runtime, settings, timers, output, positions, balanceReads, queries, tokens);
-        connections =
-                new ClientConnections(runtime, settings, sequencer, timers, output, submissions::onSubmit, requests::onRequest);
+        connections = new ClientConnections(
+                runtime, settings, sequencer, timers, output, submissions::onSubmit, requests::onRequest);
     }
 
     @Override
@@ -73,6 +76,7 @@ public final class GatewayNode implements Node {
         switch (type) {
             case MessageType.RESULTS -> ResultStream.decode(message, events);
             case MessageType.HEALTH -> relayViews.onHealth(link, ClusterHealth.decode(message));
+            case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 message.readVarint();
                 ResultStream.decode(message, events);
@@ -96,6 +100,7 @@ public final class GatewayNode implements Node {
         relayViews.doWork(nowNanos, sequencer.getCommittedPosition());
         deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
         return Math.min(deadlineNanos, timers.getNextDeadline());
     }
@@ -130,7 +135,8 @@ public final class GatewayNode implements Node {
         long nowNanos = runtime.getNanoTime();
         boolean isDrained = nowNanos >= deadlineNanos || (admission.getOperationsInFlight() == 0 && requests.isIdle());
         // One more interval after the last result lets the transport deliver it.
-        timers.scheduleAt(nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));
+        timers.scheduleAt(
+                nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));
     }
 
     private void refuseHeldOperations() {

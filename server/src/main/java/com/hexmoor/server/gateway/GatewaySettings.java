@@ -61,7 +61,7 @@ record GatewaySettings(
                 settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),
                 settings.getInt("gateway_max_queries", 2048),
                 settings.getInt("gateway_max_connections", 50_000),
-                settings.getLong("gateway_max_client_queued_bytes", Math.min(memoryBytes / 8, 32 << 20)),
-                settings.getLong("gateway_max_buffered_bytes", memoryBytes / 8));
+                settings.getLong("gateway_max_client_queued_bytes", Math.min(memoryBytes / 8, 64 << 20)),
+                settings.getLong("gateway_max_buffered_bytes", memoryBytes / 4));
     }
 }

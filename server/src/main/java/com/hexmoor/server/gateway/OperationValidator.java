@@ -92,9 +92,12 @@ public final class OperationValidator {
             return defect;
         }
         if (transfer.participantCount > Operation.MAX_LEG_LEDGERS) {
-            long ledgerCount = Arrays.stream(transfer.legLedgers, 0, transfer.legCount).distinct().count();
+            long ledgerCount = Arrays.stream(transfer.legLedgers, 0, transfer.legCount)
+                    .distinct()
+                    .count();
             if (ledgerCount > Operation.MAX_LEG_LEDGERS) {
-                return createInvalid("legs name " + ledgerCount + " ledgers; the maximum is " + Operation.MAX_LEG_LEDGERS);
+                return createInvalid(
+                        "legs name " + ledgerCount + " ledgers; the maximum is " + Operation.MAX_LEG_LEDGERS);
             }
         }
         if (transfer.textLength > 0 && !hasValidReference(transfer)) {
@@ -119,7 +122,10 @@ public final class OperationValidator {
 
     private boolean hasValidReference(Operation transfer) {
         referenceBytes.clear().put(transfer.text, 0, transfer.textLength).flip();
-        return !utf8Decoder.reset().decode(referenceBytes, referenceChars.clear(), true).isError();
+        return !utf8Decoder
+                .reset()
+                .decode(referenceBytes, referenceChars.clear(), true)
+                .isError();
     }
 
     private boolean hasZeroSums(Operation transfer) {
@@ -152,7 +158,8 @@ public final class OperationValidator {
         }
         for (var entry : accountSums.entrySet()) {
             if (entry.getValue().abs().bitLength() >= Long.SIZE) {
-                String account = ledgerCodes.get(entry.getKey().ledger()) + ":" + entry.getKey().account();
+                String account = ledgerCodes.get(entry.getKey().ledger()) + ":"
+                        + entry.getKey().account();
                 return createInvalid("the net amount " + entry.getValue() + " on " + account + " exceeds 2^63-1");
             }
         }

@@ -21,7 +21,6 @@ final class OutcomeFetcher {
     private final RelayViews relayViews;
     private final PeerLinks peerLinks;
 
-
     /** The requests being built, by ledger and then by the rank of the replica to ask. */
     private final TreeMap<Integer, PendingFetch> fetches = new TreeMap<>();
 

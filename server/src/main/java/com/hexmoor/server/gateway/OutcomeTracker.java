@@ -169,7 +169,8 @@ final class OutcomeTracker {
     private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
         Submission submission = chunk.removeEntry(index);
         admission.releaseOperation(submission.connection());
-        output.addError(submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
+        output.addError(
+                submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
     }
 
     /** Returns the index of the last placed chunk that starts at or before position, or -1. */

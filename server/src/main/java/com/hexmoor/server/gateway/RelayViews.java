@@ -25,7 +25,8 @@ final class RelayViews {
     private static final int MAX_SAMPLES = 1024;
 
     /** The view of a ledger before any report, which lets work through. */
-    private static final ClusterHealth.Ledger UNREPORTED = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of());
+    private static final ClusterHealth.Ledger UNREPORTED =
+            new ClusterHealth.Ledger(true, 0, false, List.of(), List.of());
 
     private record Report(ClusterHealth health, long receivedNanos, int relayLagMillis) {}
 
@@ -62,7 +63,8 @@ final class RelayViews {
         Link link = peerLinks.getLink(relays.get(relayIndex).index());
         if (!link.equals(links[relayIndex])) {
             links[relayIndex] = link;
-            link.send(new ByteWriter(16).writeByte(MessageType.SUBSCRIBE_RESULTS).writeLong(session));
+            link.send(
+                    new ByteWriter(16).writeByte(MessageType.SUBSCRIBE_RESULTS).writeLong(session));
         }
         return link;
     }
@@ -87,6 +89,12 @@ final class RelayViews {
     /** Returns the merged view of ledger. Its lag includes the time by which the reporting relay trails the leader. */
     ClusterHealth.Ledger getLedger(int ledger) {
         return ledgers[ledger];
+    }
+
+    /** Returns the merged view of every ledger, or null before any report. */
+    @Nullable
+    ClusterHealth getMergedHealth() {
+        return lastReportNanos == 0 ? null : new ClusterHealth(highestPosition, Arrays.asList(ledgers));
     }
 
     /** Returns the nodes to ask about ledger, best first; before any report, all of its replicas. */
@@ -139,7 +147,8 @@ final class RelayViews {
             }
             firstMissingNanos = sample.nanos;
         }
-        return Math.clamp((lastReportNanos - firstMissingNanos) / GatewaySettings.NANOS_PER_MILLI, 0, Integer.MAX_VALUE);
+        return Math.clamp(
+                (lastReportNanos - firstMissingNanos) / GatewaySettings.NANOS_PER_MILLI, 0, Integer.MAX_VALUE);
     }
 
     private static ClusterHealth.Ledger mergeReports(List<Report> freshReports, int ledger) {

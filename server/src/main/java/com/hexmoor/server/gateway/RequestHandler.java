@@ -87,13 +87,14 @@ final class RequestHandler {
         routeRequest(call, request);
     }
 
-    /** A query costs one permit, and one more for every 250 items that its page may hold. */
+    /** A query costs one permit, and one more for roughly every 50 KB of memory that its page may take. */
     private static int countPermits(Request request) {
         return switch (request) {
-            case Request.ReadBalances read -> REQUEST_OVERHEAD_ITEMS + read.accounts().size();
-            case Request.ReadStatement read -> 1 + read.limit() / 250;
-            case Request.ListAccounts list -> 1 + list.limit() / 250;
-            case Request.ReadLog read -> 1 + read.limit() / 250;
+            case Request.ReadBalances read ->
+                REQUEST_OVERHEAD_ITEMS + read.accounts().size();
+            case Request.ReadStatement read -> 1 + read.limit() / 500;
+            case Request.ListAccounts list -> 1 + list.limit() / 500;
+            case Request.ReadLog read -> 1 + read.limit() / 1000;
             default -> 1;
         };
     }
@@ -101,7 +102,8 @@ final class RequestHandler {
     private void routeRequest(PendingCall call, Request request) {
         switch (request) {
             case Request.ReadPosition _ ->
-                positions.resolvePosition(call, Request.LATEST, position -> call.sendReply(new Reply.Position(position)));
+                positions.resolvePosition(
+                        call, Request.LATEST, position -> call.sendReply(new Reply.Position(position)));
             case Request.ReadBalances read ->
                 positions.resolvePosition(
                         call, read.minPosition(), position -> balanceReads.startRead(call, read.accounts(), position));

@@ -28,12 +28,12 @@ final class RequestValidator {
                 findFirst(
                         checkPosition(read.minPosition()),
                         checkAccount(read.ledger(), read.account()),
-                        checkLimit(read.limit()));
+                        checkLimit(read.limit(), FrameLimits.MAX_ITEMS));
             case Request.ListAccounts list ->
                 findFirst(
                         checkPosition(list.position()),
                         checkAccount(list.ledger(), list.firstAccount()),
-                        checkLimit(list.limit()));
+                        checkLimit(list.limit(), FrameLimits.MAX_ITEMS));
             case Request.ReadTotals read ->
                 findFirst(
                         checkPosition(read.position()),
@@ -41,8 +41,9 @@ final class RequestValidator {
             case Request.ReadLog read ->
                 read.fromPosition() < 0
                         ? createInvalid("from=" + read.fromPosition() + " is negative")
-                        : checkLimit(read.limit());
-            case Request.CreateToken create -> findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
+                        : checkLimit(read.limit(), FrameLimits.MAX_LOG_RECORDS);
+            case Request.CreateToken create ->
+                findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
             case Request.ReadPosition _, Request.ListNodes _, Request.ListTokens _, Request.RevokeToken _ -> null;
         };
     }
@@ -91,10 +92,8 @@ final class RequestValidator {
         return position >= Request.LATEST ? null : createInvalid("position=" + position + " is negative");
     }
 
-    private static Reply.@Nullable Failure checkLimit(int limit) {
-        return limit >= 1 && limit <= FrameLimits.MAX_ITEMS
-                ? null
-                : createInvalid("limit=" + limit + " is outside 1-" + FrameLimits.MAX_ITEMS);
+    private static Reply.@Nullable Failure checkLimit(int limit, int maxLimit) {
+        return limit >= 1 && limit <= maxLimit ? null : createInvalid("limit=" + limit + " is outside 1-" + maxLimit);
     }
 
     private static Reply.@Nullable Failure findFirst(Reply.@Nullable Failure... defects) {

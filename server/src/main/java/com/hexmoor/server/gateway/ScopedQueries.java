@@ -1,29 +1,132 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.query.QueryService;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
+import com.hexmoor.server.sequencer.Token;
+import com.hexmoor.server.sequencer.TokenTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 
-/** Runs the queries that replicas answer, and removes from their answers what the token's scope does not cover. */
+/** Runs the queries that replicas answer, and keeps out of their answers what the token's scope does not cover. */
 final class ScopedQueries {
+    /** The same for an absent id and for a transfer outside the scope, so that a token cannot tell them apart. */
+    private static final Reply.Failure TRANSFER_NOT_FOUND =
+            new Reply.Failure(ErrorCode.NOT_FOUND, "the ledger has no transfer with that id and principal");
+
+    private final QueryService service;
     private final SequencerClient sequencer;
     private final ReadPositions positions;
     private final AccessPolicy policy;
+    private final Operation operation = new Operation();
 
-    ScopedQueries(NodeRuntime runtime, SequencerClient sequencer, ReadPositions positions) {
+    ScopedQueries(NodeRuntime runtime, QueryService service, SequencerClient sequencer, ReadPositions positions) {
+        this.service = service;
         this.sequencer = sequencer;
         this.positions = positions;
         policy = new AccessPolicy(runtime.getCluster().ledgers());
     }
 
-    void lookUpTransfer(PendingCall call, Request.LookupTransfer request) { fail(call); }
-    void readStatement(PendingCall call, Request.ReadStatement request) { fail(call); }
-    void listAccounts(PendingCall call, Request.ListAccounts request) { fail(call); }
-    void readTotals(PendingCall call, Request.ReadTotals request) { fail(call); }
-    void readLog(PendingCall call, Request.ReadLog request) { fail(call); }
+    void lookUpTransfer(PendingCall call, Request.LookupTransfer request) {
+        positions.resolvePosition(call, request.minPosition(), position -> {
+            long principalNumber = request.principal().isEmpty()
+                    ? call.getToken().principalNumber()
+                    : getTokenTable().findPrincipalNumber(request.principal());
+            if (principalNumber == TokenTable.UNKNOWN_PRINCIPAL) {
+                call.sendReply(TRANSFER_NOT_FOUND);
+                return;
+            }
+            service.lookupTransfer(
+                    position,
+                    request,
+                    principalNumber,
+                    call.getDeadlineNanos(),
+                    reply -> call.sendReply(
+                            isHidden(call.getToken(), reply) ? TRANSFER_NOT_FOUND : addPrincipalNames(reply)));
+        });
+    }
 
-    private void fail(PendingCall call) {
-        call.sendFailure(ErrorCode.LEDGER_UNAVAILABLE, "replica queries are not connected yet");
+    void readStatement(PendingCall call, Request.ReadStatement request) {
+        positions.resolvePosition(
+                call,
+                request.minPosition(),
+                position -> service.readStatement(position, request, call.getDeadlineNanos(), call::sendReply));
+    }
+
+    void listAccounts(PendingCall call, Request.ListAccounts request) {
+        List<ScopeRange> scope =
+                TokenAdministration.describeToken(call.getToken()).scope();
+        positions.resolvePosition(
+                call,
+                request.position(),
+                position -> service.listAccounts(position, request, scope, call.getDeadlineNanos(), call::sendReply));
+    }
+
+    void readTotals(PendingCall call, Request.ReadTotals request) {
+        positions.resolvePosition(
+                call,
+                request.position(),
+                position -> service.readTotals(position, request, call.getDeadlineNanos(), call::sendReply));
+    }
+
+    /** Asks the leader for the end of the log only if the page could reach it. */
+    void readLog(PendingCall call, Request.ReadLog request) {
+        long knownPosition = positions.getKnownPosition();
+        long knownCount = knownPosition - Math.max(1, request.fromPosition()) + 1;
+        boolean isEndNeeded = knownCount < (sequencer.isLeaderKnown() ? request.limit() : 1);
+        positions.resolvePosition(
+                call,
+                isEndNeeded ? Request.LATEST : knownPosition,
+                endPosition -> service.readLog(
+                        endPosition,
+                        request,
+                        call.getDeadlineNanos(),
+                        reply -> call.sendReply(addPrincipalNames(reply))));
+    }
+
+    /** A scoped token sees the operations that its scope would allow it to submit. */
+    private boolean isHidden(Token token, Reply reply) {
+        if (!(reply instanceof Reply.Records records)) {
+            return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.NOT_FOUND;
+        }
+        RecordPage.Cursor cursor = records.page().openCursor();
+        if (!cursor.readNext()) {
+            return true;
+        }
+        cursor.decodeOperation(operation);
+        return policy.checkScope(token, operation) != null;
+    }
+
+    /** Adds the names of only those principals that the records use. */
+    private Reply addPrincipalNames(Reply reply) {
+        if (!(reply instanceof Reply.Records records)) {
+            return reply;
+        }
+        TokenTable table = getTokenTable();
+        var names = new ArrayList<String>();
+        for (RecordPage.Cursor cursor = records.page().openCursor(); cursor.readNext(); ) {
+            int principalNumber = cursor.getPrincipal();
+            String name = table.findPrincipalName(principalNumber);
+            if (name == null) {
+                String message = "the gateway's token table does not yet have principal=" + principalNumber;
+                return new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, message);
+            }
+            while (names.size() <= principalNumber) {
+                names.add("");
+            }
+            names.set(principalNumber, name);
+        }
+        return new Reply.Records(records.position(), names, records.page());
+    }
+
+    private TokenTable getTokenTable() {
+        return Objects.requireNonNull(sequencer.getTokenTable(), "a request was authenticated without a token table");
     }
 }

@@ -68,7 +68,8 @@ final class TrackedChunk {
         return index >= 0 && submissions[index] != null ? index : -1;
     }
 
-    @Nullable Submission getSubmission(int index) {
+    @Nullable
+    Submission getSubmission(int index) {
         return submissions[index];
     }
 
