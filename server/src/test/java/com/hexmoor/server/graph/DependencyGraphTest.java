@@ -1,0 +1,268 @@
+package com.hexmoor.server.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.wire.ResultStream;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One account's queue. Each transfer has leg 1 on this account, and leg 0 and leg 2 on another ledger. */
+class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
+    private static final int OWN_RANK = Rank.FIRST_LEG + 1;
+    private static final int OWN_FAILURE = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 1);
+    private static final long FAILED = LegRead.encodeFailure(Outcome.ACCOUNT_FROZEN);
+
+    private record Link(long position, long delta, boolean unsettled) {}
+
+    private final Map<Long, Integer> outcomes = new HashMap<>();
+    private DependencyGraph graph;
+    private AccountQueue queue;
+    private ChainPublisher publisher;
+
+    @Test
+    void debitThatTheLowBoundCoversDoesNotWait() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -40);
+        passRemoteLegs(2);
+        assertThat(outcomes).isEqualTo(Map.of(2L, Outcome.COMMITTED));
+    }
+
+    @Test
+    void debitThatTheHighBoundCannotCoverDoesNotWait() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, 50);
+        addTransfer(2, -151);
+        passRemoteLegs(2);
+        assertThat(outcomes).isEqualTo(Map.of(2L, OWN_FAILURE));
+    }
+
+    @Test
+    void locksWaitForEveryEarlierTransfer() {
+        startAccount(Scheduling.LOCKS, 100);
+        addTransfer(1, -1);
+        addTransfer(2, -1);
+        passRemoteLegs(2);
+        assertThat(outcomes).isEmpty();
+        passRemoteLegs(1);
+        assertThat(outcomes).isEqualTo(Map.of(1L, Outcome.COMMITTED, 2L, Outcome.COMMITTED));
+    }
+
+    @Test
+    void laterCreditNeverCoversAQueuedDebit() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        queue.addCommitted(1000);
+        passRemoteLegs(2);
+        graph.rescan();
+        graph.rescan();
+        assertThat(outcomes).isEmpty();
+        passRemoteLegs(1);
+        assertThat(outcomes).containsEntry(2L, OWN_FAILURE);
+        assertThat(queue.getBalance()).isEqualTo(1040);
+    }
+
+    @Test
+    void failingLegReleasesItsAmountBeforeTheOutcomeIsFinal() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        passRemoteLegs(2);
+        addRemoteRead(1, 2, FAILED);
+        assertThat(outcomes).isEqualTo(Map.of(2L, Outcome.COMMITTED));
+        addRemoteRead(1, 0, FAILED);
+        assertThat(outcomes).containsEntry(1L, Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 0));
+    }
+
+    @Test
+    void unsettledLowerLegStillNamesTheCode() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        addRemoteRead(2, 0, LegRead.PASSED);
+        addRemoteRead(2, 2, FAILED);
+        assertThat(outcomes).isEmpty();
+        passRemoteLegs(1);
+        assertThat(outcomes).containsEntry(2L, OWN_FAILURE);
+    }
+
+    @Test
+    void rescanSettlesChecksBehindAStalledOne() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        addTransfer(3, 500);
+        addTransfer(4, -300);
+        passRemoteLegs(4);
+        passRemoteLegs(3);
+        graph.rescan();
+        graph.rescan();
+        assertThat(outcomes).isEqualTo(Map.of(3L, Outcome.COMMITTED, 4L, Outcome.COMMITTED));
+    }
+
+    @Test
+    void chainDeltaCoversOnlyUnpublishedAmounts() {
+        startAccount(Scheduling.DEFERRED, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        assertThat(publishLinks()).containsExactly(new Link(1, 100, false), new Link(2, 0, true));
+        assertThat(publishLinks()).isEmpty();
+        addTransfer(3, 7);
+        queue.addCommitted(2);
+        addTransfer(4, -30);
+        passRemoteLegs(3);
+        addRemoteRead(2, 0, FAILED);
+        addTransfer(5, -30);
+        assertThat(publishLinks()).containsExactly(new Link(4, 9, false), new Link(5, 0, true));
+    }
+
+    @Test
+    void restartedChainBeginsWithAnExactValue() {
+        startAccount(Scheduling.DEFERRED, 100);
+        addTransfer(1, -10);
+        addTransfer(2, -60);
+        addTransfer(3, -60);
+        publishLinks();
+        passRemoteLegs(1);
+        publisher.restart();
+        assertThat(publishLinks()).containsExactly(new Link(2, 90, false), new Link(3, 0, true));
+    }
+
+    @Test
+    void outcomeThatContradictsOwnReadIsRefused() {
+        startAccount(Scheduling.BOUNDS, 0);
+        addTransfer(1, -1);
+        graph.addOutcome(graph.findDecision(1), Outcome.COMMITTED);
+        assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Scheduling.class)
+    void anyArrivalOrderGivesTheSerialOutcomes(Scheduling scheduling) {
+        for (int seed = 0; seed < 3000; seed++) {
+            var random = new Random(seed);
+            long scale = seed % 3 == 0 ? Long.MAX_VALUE : 100;
+            BigInteger balance = BigInteger.valueOf(random.nextLong(scale));
+            startAccount(scheduling, balance.longValueExact());
+            var expected = new HashMap<Long, Integer>();
+            var arrivals = new ArrayList<Runnable>();
+            for (long next = 1; next <= 30; next++) {
+                long position = next;
+                long amount = random.nextLong(-scale, scale);
+                int failingLeg = random.nextInt(8);
+                BigInteger after = balance.add(BigInteger.valueOf(amount));
+                int outcome = computeSerialOutcome(failingLeg, after);
+                balance = outcome == Outcome.COMMITTED ? after : balance;
+                expected.put(position, outcome);
+                addTransfer(position, amount);
+                for (int leg : new int[] {0, 2}) {
+                    arrivals.add(() -> addRemoteRead(position, leg, leg == failingLeg ? FAILED : LegRead.PASSED));
+                }
+                arrivals.add(graph::rescan);
+                Collections.shuffle(arrivals, random);
+                while (!arrivals.isEmpty() && random.nextInt(3) > 0) {
+                    arrivals.removeLast().run();
+                }
+            }
+            arrivals.forEach(Runnable::run);
+            assertThat(outcomes).as("seed=%d", seed).isEqualTo(expected);
+            assertThat(queue.getBalance()).as("seed=%d", seed).isEqualTo(balance.longValueExact());
+        }
+    }
+
+    @Override
+    public void onDecided(Decision decision, int outcome) {
+        outcomes.put(decision.position, outcome);
+    }
+
+    @Override
+    public void onEmpty(AccountQueue emptied) {}
+
+    @Override
+    public void onClosed(AccountQueue closed, Entry entry) {
+        throw new AssertionError("no test closes the account");
+    }
+
+    private static int computeSerialOutcome(int failingLeg, BigInteger balanceAfter) {
+        if (failingLeg == 0) {
+            return Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 0);
+        }
+        if (balanceAfter.signum() < 0) {
+            return OWN_FAILURE;
+        }
+        if (balanceAfter.bitLength() > 63) {
+            return Outcome.encodeLegFailure(Outcome.BALANCE_OVERFLOW, 1);
+        }
+        return failingLeg == 2 ? Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 2) : Outcome.COMMITTED;
+    }
+
+    private void startAccount(Scheduling scheduling, long balance) {
+        var pool = new QueuePool(scheduling, this);
+        graph = new DependencyGraph(List.of(pool), true, this);
+        publisher = new ChainPublisher(graph);
+        queue = pool.takeQueue(7, balance);
+        outcomes.clear();
+    }
+
+    private void addTransfer(long position, long amount) {
+        var shape = new Operation().resetTransfer(0, 0).addLeg(0, 0, 0).addLeg(0, 0, 0).addLeg(0, 0, 0);
+        Decision decision = graph.createDecision(position);
+        decision.setShape(OperationCodec.getShape(shape));
+        long minimum = amount < 0 ? -amount : Long.MIN_VALUE;
+        long maximum = amount < 0 ? Long.MAX_VALUE : Long.MAX_VALUE - amount;
+        int code = amount < 0 ? Outcome.INSUFFICIENT_FUNDS : Outcome.BALANCE_OVERFLOW;
+        long read = queue.evaluate(minimum, maximum, code);
+        boolean settled = read != LegRead.UNSETTLED;
+        graph.attach(decision, queue.append(amount, OWN_RANK, settled ? Entry.SETTLED : code, minimum, maximum, false));
+        if (settled) {
+            graph.addOwnRead(decision, OWN_RANK, read);
+        }
+        graph.drain();
+    }
+
+    private void passRemoteLegs(long position) {
+        addRemoteRead(position, 0, LegRead.PASSED);
+        addRemoteRead(position, 2, LegRead.PASSED);
+    }
+
+    private void addRemoteRead(long position, int leg, long read) {
+        Decision decision = graph.findDecision(position);
+        if (decision != null) {
+            var reads = new ByteWriter().writeByte(Rank.FIRST_LEG + leg).writeSignedVarint(read);
+            graph.addRemoteReads(decision, reads.getArray(), 0, reads.getLength());
+            graph.drain();
+        }
+    }
+
+    private List<Link> publishLinks() {
+        var stream = new ResultStream();
+        publisher.publishChains(stream);
+        var bytes = new ByteWriter();
+        stream.drainTo(bytes);
+        var links = new ArrayList<Link>();
+        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
+            @Override
+            public void onChainLink(
+                    long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
+                links.add(new Link(position, delta, code != Entry.SETTLED));
+            }
+        });
+        return links;
+    }
+}
