@@ -1,0 +1,72 @@
+package com.hexmoor.testing.history;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Records what all clients of a cluster sent and got back, for {@link HistoryChecker}. It is thread-safe. It needs no
+ * clock: real-time order is captured as the highest position that any client had seen when a call started.
+ */
+public final class ClientHistory {
+    /** The connection id of a submission whose order relative to others is not promised. */
+    public static final long UNORDERED = -1;
+
+    /** A read that had to reflect at least minPosition. */
+    record Read(long minPosition, Observation observation) {}
+
+    private final boolean hasHiddenRetries;
+    private final List<Submission> submissions = new ArrayList<>();
+    private final List<Read> reads = new ArrayList<>();
+    private long observedPosition;
+
+    /** hasHiddenRetries tells that a client library may send one recorded submission several times. */
+    public ClientHistory(boolean hasHiddenRetries) {
+        this.hasHiddenRetries = hasHiddenRetries;
+    }
+
+    /** Call this before sending. Submissions with one connectionId must be sequenced in the order recorded. */
+    public synchronized Submission recordSubmission(long connectionId, String principal, LedgerOperation operation) {
+        var submission = new Submission(new Submission.Content(principal, operation), connectionId, observedPosition);
+        submissions.add(submission);
+        return submission;
+    }
+
+    public synchronized void recordResult(Submission submission, Result result) {
+        submission.setResult(result);
+        observedPosition = Math.max(observedPosition, result.position());
+    }
+
+    /**
+     * Records a read's reply.
+     *
+     * @param minPosition the position that the request named or, for a linearizable read, the value of {@link
+     *     #getObservedPosition} before it was sent
+     */
+    public synchronized void recordRead(long minPosition, Observation observation) {
+        reads.add(new Read(minPosition, observation));
+        observedPosition = Math.max(observedPosition, observation.position());
+    }
+
+    /** Returns the highest position in any result or read so far. */
+    public synchronized long getObservedPosition() {
+        return observedPosition;
+    }
+
+    public synchronized int getReadCount() {
+        return reads.size();
+    }
+
+    boolean hasHiddenRetries() {
+        return hasHiddenRetries;
+    }
+
+    synchronized List<Submission> getSubmissions() {
+        return List.copyOf(submissions);
+    }
+
+    synchronized List<Read> getReads() {
+        return List.copyOf(reads);
+    }
+}

@@ -1,0 +1,55 @@
+package com.hexmoor.testing.history;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.Status;
+import org.jspecify.annotations.Nullable;
+
+/** One operation that a client sent once, and the result that it got, if any. */
+public final class Submission {
+    /** A principal's operation. The system treats two equal values as repeats of each other. */
+    record Content(String principal, LedgerOperation operation) {}
+
+    private final Content content;
+    private final long connectionId;
+    private final long observedPosition;
+    private volatile @Nullable Result result;
+
+    Submission(Content content, long connectionId, long observedPosition) {
+        this.content = content;
+        this.connectionId = connectionId;
+        this.observedPosition = observedPosition;
+    }
+
+    Content getContent() {
+        return content;
+    }
+
+    long getConnectionId() {
+        return connectionId;
+    }
+
+    /** Returns the highest position that any client had seen when this was sent. */
+    long getObservedPosition() {
+        return observedPosition;
+    }
+
+    @Nullable
+    Result getResult() {
+        return result;
+    }
+
+    void setResult(Result result) {
+        this.result = result;
+    }
+
+    boolean isRefused() {
+        Result current = result;
+        return current != null && current.status() == Status.REFUSED;
+    }
+
+    @Override
+    public String toString() {
+        return "submission of " + content + " on connectionId=" + connectionId + " with " + result;
+    }
+}
