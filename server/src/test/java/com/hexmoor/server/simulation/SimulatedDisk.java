@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An in-memory disk that gives only the guarantees of {@link Disk}, and injects storage faults. */
 public final class SimulatedDisk implements Disk {
+    public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
     /** The start of the message of every I/O error that a test has injected. */
     public static final String INJECTED_ERROR = "injected I/O error: ";
 
@@ -48,7 +50,7 @@ public final class SimulatedDisk implements Disk {
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
     private final TreeMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private int operationsUntilCrash = -1;
     private boolean failsNextSync;
 
@@ -160,6 +162,12 @@ public final class SimulatedDisk implements Disk {
 
     public void flipBit(String path, int fileOffset, int bitIndex) {
         getFile(path).flipBit(fileOffset, bitIndex);
+    }
+
+    /** Durably cuts path to size bytes, as a damaged file system might. */
+    public void truncateFile(String path, int size) {
+        getFile(path).truncate(size);
+        getFile(path).sync();
     }
 
     public int getSize(String path) {

@@ -83,8 +83,8 @@ public final class SimulatedMachine {
     public void shutDown() {
         trace("shutdown");
         SimulatedProcess stopping = getRunningProcess();
-        stopping.execute(() -> stopping.getNode().shutDown(() -> cluster.getScheduler()
-                .schedule(0, () -> stopping.dispatch(this::crash))));
+        stopping.execute(() -> stopping.getNode()
+                .shutDown(() -> cluster.getScheduler().schedule(0, () -> stopping.dispatch(this::crash))));
     }
 
     public void pause() {

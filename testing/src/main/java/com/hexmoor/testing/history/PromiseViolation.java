@@ -8,9 +8,16 @@ import org.jspecify.annotations.Nullable;
 public final class PromiseViolation extends AssertionError {
     private static final long serialVersionUID = 1;
 
+    private final String promise;
+
     /** promise is a short fixed name, by which failures are grouped; detail names the values. */
     public PromiseViolation(String promise, String detail) {
         super(promise + ": " + detail);
+        this.promise = promise;
+    }
+
+    public String getPromise() {
+        return promise;
     }
 
     public static void require(boolean condition, String promise, Supplier<String> detail) {

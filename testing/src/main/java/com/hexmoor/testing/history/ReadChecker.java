@@ -65,7 +65,7 @@ final class ReadChecker {
         checkPage(
                 serial.listAccounts(read.ledger(), read.firstAccount(), read.position()),
                 read.page().accounts(),
-                !read.page().hasMore(),
+                read.page().nextAccount() < 0,
                 "accounts of " + read.ledger() + " at position=" + read.position());
     }
 

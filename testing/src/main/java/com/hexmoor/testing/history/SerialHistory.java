@@ -96,7 +96,8 @@ final class SerialHistory {
     BigInteger computeIssued(String ledger, long position) {
         return getVersions(ledger).values().stream()
                 .filter(history -> history.firstKey() <= position)
-                .map(history -> BigInteger.valueOf(history.firstEntry().getValue().balance()))
+                .map(history ->
+                        BigInteger.valueOf(history.firstEntry().getValue().balance()))
                 .reduce(BigInteger.ZERO, BigInteger::add);
     }
 
@@ -128,7 +129,8 @@ final class SerialHistory {
                 executor.getOriginalPosition());
         requireEqual(expected, entry, "serial equivalence", () -> "outcome at position=" + entry.position());
         for (int index = 0; id != null && index < operation.participantCount; index++) {
-            claims.putIfAbsent(new ClaimKey(entry.principal(), ledgers.getCode(operation.participants[index]), id), entry);
+            claims.putIfAbsent(
+                    new ClaimKey(entry.principal(), ledgers.getCode(operation.participants[index]), id), entry);
         }
         if (outcome == Outcome.COMMITTED) {
             listWrittenAccounts(entry.operation()).forEach(key -> recordVersion(key, entry, time));
@@ -137,10 +139,11 @@ final class SerialHistory {
 
     private static List<AccountKey> listWrittenAccounts(LedgerOperation operation) {
         return switch (operation) {
-            case Transfer transfer -> transfer.legs().stream()
-                    .map(leg -> new AccountKey(leg.ledger(), leg.account()))
-                    .distinct()
-                    .toList();
+            case Transfer transfer ->
+                transfer.legs().stream()
+                        .map(leg -> new AccountKey(leg.ledger(), leg.account()))
+                        .distinct()
+                        .toList();
             case AccountOpening opening -> List.of(new AccountKey(opening.ledger(), opening.account()));
             case AccountUpdate update -> List.of(new AccountKey(update.ledger(), update.account()));
             case LedgerCreation _ -> List.of();
@@ -160,13 +163,12 @@ final class SerialHistory {
         getVersions(key.ledger())
                 .computeIfAbsent(key.account(), number -> new TreeMap<>())
                 .put(entry.position(), account);
-        if (!(entry.operation() instanceof AccountUpdate)) {
-            String reference = entry.operation() instanceof Transfer transfer ? transfer.reference() : null;
-            long amount = account.balance() - (previous == null ? 0 : previous.balance());
+        if (previous != null && entry.operation() instanceof Transfer transfer) {
+            long amount = account.balance() - previous.balance();
             statements
                     .computeIfAbsent(key, unused -> new ArrayList<>())
                     .add(new StatementEntry(
-                            entry.position(), time, entry.operation().id(), reference, amount, account.balance()));
+                            entry.position(), time, transfer.id(), transfer.reference(), amount, account.balance()));
         }
     }
 

@@ -1,0 +1,101 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MICROSECOND;
+
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Draws a topology, settings and machine speeds. Sizes are tiny, so that a short run crosses many boundaries. */
+final class ClusterGenerator {
+    static final String ADMIN_TOKEN = "simulated-admin-token";
+
+    private static final List<String> LEDGER_CODES = List.of("USD", "EUR", "GBP", "JPY", "CHF");
+
+    private final RandomChoices random;
+    private final Map<String, String> settings = new TreeMap<>();
+
+    ClusterGenerator(RandomChoices random) {
+        this.random = random;
+    }
+
+    /** overrides replace drawn settings. */
+    SimulatedCluster createCluster(Scenario scenario, Map<String, String> overrides) {
+        int ledgerCount = random.drawInt(scenario.isOutage() ? 3 : 1, LEDGER_CODES.size());
+        boolean needsStandby = scenario == Scenario.THREE_REPLICAS_LOST;
+        var topology = new Topology(
+                LEDGER_CODES.subList(0, ledgerCount),
+                scenario.isOutage() ? ledgerCount : random.drawInt(1, ledgerCount),
+                random.drawInt(1, 3),
+                random.drawInt(needsStandby ? 1 : 0, 2));
+        drawSettings();
+        settings.putAll(overrides);
+        var cluster = new SimulatedCluster(
+                random.source().nextLong(),
+                topology.createCluster(new UUID(0, 1), hashToken(ADMIN_TOKEN), new Settings(settings)));
+        cluster.getNetwork().setMeanLatencyNanos(random.drawLogUniform(50, 5000) * MICROSECOND);
+        cluster.getNetwork().setSocketBufferBytes(random.drawLogUniform(64, 1 << 16));
+        for (SimulatedMachine machine : cluster.getMachines()) {
+            machine.setTaskDelayNanos(random.drawLogUniform(20, 5000) * MICROSECOND);
+        }
+        return cluster;
+    }
+
+    private void drawSettings() {
+        settings.put("scheduling", random.pickElement(List.of("locks", "bounds", "deferred", "deferred", "deferred")));
+        settings.put("relay_evaluation", random.drawChance(0.25) ? "off" : "on");
+        settings.put("parallel_threshold", random.pickElement(List.of("1", "1", "8", "2048")));
+        drawSetting("checkpoint_interval_ms", 20, 3000);
+        drawPowerOfTwo("relay_window_positions", 8, 12);
+        drawPowerOfTwo("history_segment_bytes", 10, 15);
+        drawPowerOfTwo("history_page_bytes", 8, 12);
+        drawSetting("id_buffer_entries", 4, 256);
+        drawSetting("hash_range_bits", 3, 8);
+        drawSetting("history_fetch_bytes", 200, 50_000);
+        drawSetting("scan_step_slots", 4, 4096);
+        drawSetting("max_inbox_bytes", 2000, 1 << 20);
+        drawSetting("relay_message_interval_us", 10, 2000);
+        drawPowerOfTwo("log_segment_bytes", 12, 15);
+        drawSetting("log_cache_bytes", 100, 1 << 18);
+        drawSetting("log_lagging_bytes", 1000, 1 << 20);
+        drawSetting("batch_interval_micros", 50, 10_000);
+        drawSetting("batch_max_bytes", 200, 1 << 16);
+        drawSetting("slice_max_bytes", 200, 1 << 16);
+        drawSetting("gateway_chunk_bytes", 100, 1 << 16);
+        drawSetting("gateway_tick_micros", 50, 5000);
+        drawSetting("gateway_outcome_fetch_millis", 5, 500);
+        drawSetting("gateway_read_hedge_millis", 1, 30);
+        if (random.drawChance(0.3)) {
+            drawSetting("max_unsettled_per_account", 4, 100);
+        }
+        if (random.drawChance(0.5)) {
+            // Without a reserve, a full disk fails a write instead of causing refusals.
+            settings.put("replica_disk_reserve_bytes", "0");
+            settings.put("log_minimum_free_bytes", "0");
+        }
+    }
+
+    private void drawSetting(String name, long minimum, long maximum) {
+        settings.put(name, Long.toString(random.drawLogUniform(minimum, maximum)));
+    }
+
+    private void drawPowerOfTwo(String name, int minimumExponent, int maximumExponent) {
+        settings.put(name, Long.toString(1L << random.drawInt(minimumExponent, maximumExponent)));
+    }
+
+    private static String hashToken(String token) {
+        try {
+            var digest = java.security.MessageDigest.getInstance("SHA-256");
+            return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
+        } catch (java.security.NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.history.HistoryChecker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/** On a healed, idle cluster: waits for the replicas to agree, reads each of them, and checks the whole history. */
+final class FinalAudit {
+    private static final long TIMEOUT_NANOS = 60 * SECOND;
+    private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
+
+    private final SimulationContext context;
+    private final SimulatedClient admin;
+    private long nextPollNanos;
+
+    FinalAudit(SimulationContext context, SimulatedClient admin) {
+        this.context = context;
+        this.admin = admin;
+    }
+
+    void auditCluster() {
+        long position =
+                ((Reply.Position) call(List.of(new Request.ReadPosition())).getFirst()).position();
+        context.requireProgress(
+                "all replicas agree", TIMEOUT_NANOS, () -> pollAgreement(position), () -> "position=" + position);
+        var requests = new ArrayList<Request>();
+        for (NodeConfig node : context.getCluster().getConfig().nodes()) {
+            for (int ledger : node.ledgers()) {
+                requests.add(new Request.ListAccounts(position, ledger, 0, FrameLimits.MAX_ITEMS, node.id()));
+            }
+        }
+        requests.add(new Request.ReadTotals(position, Request.ALL_LEDGERS, ""));
+        call(requests);
+        List<LogEntry> log = readLog();
+        context.getStatistics().addCount("log.entries", log.size());
+        context.getStatistics()
+                .addCount(
+                        "log.duplicates",
+                        log.stream().filter(entry -> entry.result().duplicate()).count());
+        HistoryChecker.checkHistory(context.getLedgers(), context.getHistory(), log);
+    }
+
+    private boolean pollAgreement(long position) {
+        if (context.getScheduler().getNowNanos() < nextPollNanos) {
+            return false;
+        }
+        nextPollNanos = context.getScheduler().getNowNanos() + POLL_INTERVAL_NANOS;
+        var hashes = new HashMap<String, Long>();
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            if (!machine.isActive()) {
+                return false;
+            }
+            NodeStatus status = machine.getRunningProcess().getNode().getStatus();
+            if (!status.ready()
+                    || status.replicas().size() != machine.getConfig().ledgers().size()) {
+                return false;
+            }
+            for (NodeStatus.Replica replica : status.replicas()) {
+                long expectedHash = hashes.computeIfAbsent(replica.ledger(), ledger -> replica.stateHash());
+                if (replica.position() < position
+                        || replica.waitingCount() > 0
+                        || replica.stateHash() != expectedHash) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Reads to the end, and on if a read that was still in flight has meanwhile seen more. */
+    private List<LogEntry> readLog() {
+        var log = new ArrayList<LogEntry>();
+        int limit = context.getRandom().drawInt(200, FrameLimits.MAX_ITEMS);
+        while (true) {
+            long observedPosition = context.getHistory().getObservedPosition();
+            Reply reply =
+                    call(List.of(new Request.ReadLog(log.size() + 1, limit))).getFirst();
+            boolean hasGrown = log.addAll(ReadRecorder.decodeEntries(context.getLedgers(), (Reply.Records) reply));
+            if (!hasGrown && observedPosition == context.getHistory().getObservedPosition()) {
+                return log;
+            }
+        }
+    }
+
+    /** Returns the replies in the order of their arrival. */
+    private List<Reply> call(List<Request> requests) {
+        var replies = new ArrayList<Reply>();
+        var unanswered = new ArrayList<>(requests);
+        for (Request request : requests) {
+            admin.sendRequestWithRetries(request, reply -> {
+                replies.add(reply);
+                unanswered.remove(request);
+            });
+        }
+        context.requireProgress(
+                "a healed cluster answers reads", TIMEOUT_NANOS, unanswered::isEmpty, unanswered::toString);
+        return replies;
+    }
+}

@@ -1,0 +1,186 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.testing.history.PromiseViolation.require;
+import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountKey;
+import com.hexmoor.protocol.model.AccountPage;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.Balances;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LedgerTotals;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.StatementEntry;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.testing.history.Observation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one reply into observations in the client history. */
+final class ReadRecorder {
+    private final SimulationContext context;
+    private final LedgerCodes ledgers;
+    private final String principal;
+    private final long observedPosition;
+    private long highestPosition;
+
+    /** observedPosition is the highest position that any client had seen when the request was sent. */
+    ReadRecorder(SimulationContext context, String principal, long observedPosition) {
+        this.context = context;
+        this.principal = principal;
+        this.observedPosition = observedPosition;
+        ledgers = context.getLedgers();
+    }
+
+    /** Returns the highest position that reply shows. */
+    long recordReply(Request request, Reply reply) {
+        String answer = reply instanceof Reply.Failure failure ? failure.code().getPublicName() : "answered";
+        context.getStatistics().addCount("read." + request.getClass().getSimpleName() + "." + answer, 1);
+        if (reply instanceof Reply.Failure failure) {
+            recordFailure(request, failure);
+            return 0;
+        }
+        switch (request) {
+            case Request.ReadPosition _ ->
+                recordRead(Request.LATEST, new Observation.PositionRead(((Reply.Position) reply).position()));
+            case Request.ReadBalances read -> recordBalances(read, (Reply.Balances) reply);
+            case Request.LookupTransfer lookup ->
+                recordLookup(
+                        lookup, decodeEntries(ledgers, (Reply.Records) reply).getFirst());
+            case Request.ReadStatement read -> recordStatement(read, (Reply.Statement) reply);
+            case Request.ListAccounts list -> recordAccounts(list, (Reply.Accounts) reply);
+            case Request.ReadTotals read -> recordTotals(read, (Reply.Totals) reply);
+            case Request.ReadLog read ->
+                recordRead(
+                        Request.LATEST,
+                        new Observation.LogRead(read.fromPosition(), decodeEntries(ledgers, (Reply.Records) reply)));
+            default -> {}
+        }
+        return highestPosition;
+    }
+
+    static List<LogEntry> decodeEntries(LedgerCodes ledgers, Reply.Records records) {
+        var entries = new ArrayList<LogEntry>();
+        var decoded = new Operation();
+        RecordPage.Cursor cursor = records.page().openCursor();
+        while (cursor.readNext()) {
+            cursor.decodeOperation(decoded);
+            LedgerOperation operation = OperationMapper.createValue(decoded, ledgers);
+            entries.add(new LogEntry(
+                    records.principals().get(cursor.getPrincipal()),
+                    operation,
+                    Result.fromOutcome(
+                            operation.id(), cursor.getOutcome(), cursor.getPosition(), cursor.getTimeMillis()),
+                    cursor.getOriginalPosition()));
+        }
+        return entries;
+    }
+
+    private void recordFailure(Request request, Reply.Failure failure) {
+        if (failure.code() == ErrorCode.NOT_FOUND && request instanceof Request.LookupTransfer lookup) {
+            recordLookup(lookup, null);
+        } else if (failure.code() == ErrorCode.NOT_FOUND && request instanceof Request.ReadStatement read) {
+            var key = new AccountKey(ledgers.getCode(read.ledger()), read.account());
+            long position = getMinPosition(read.minPosition());
+            recordRead(position, new Observation.StatementRead(position, key, List.of(), true));
+        } else {
+            require(failure.code().isRetryable(), "a valid read is accepted", () -> request + " got " + failure);
+        }
+    }
+
+    private void recordBalances(Request.ReadBalances read, Reply.Balances reply) {
+        requireEqual(read.accounts().size(), reply.accounts().size(), "one balance per account", reply::toString);
+        var keys = new ArrayList<AccountKey>();
+        var accounts = new ArrayList<@Nullable Account>();
+        for (Request.AccountKey key : read.accounts()) {
+            accounts.add(convertAccount(key.ledger(), reply.accounts().get(keys.size())));
+            keys.add(new AccountKey(ledgers.getCode(key.ledger()), key.account()));
+        }
+        recordRead(read.minPosition(), new Observation.BalanceRead(keys, new Balances(reply.position(), accounts)));
+    }
+
+    private void recordLookup(Request.LookupTransfer lookup, @Nullable LogEntry entry) {
+        var id = new TransferId(lookup.idHigh(), lookup.idLow());
+        recordRead(
+                lookup.minPosition(),
+                new Observation.LookupRead(principal, ledgers.getCode(lookup.ledger()), id, entry));
+    }
+
+    private void recordStatement(Request.ReadStatement read, Reply.Statement reply) {
+        var entries = new ArrayList<StatementEntry>();
+        for (Reply.Entry entry : reply.entries()) {
+            entries.add(new StatementEntry(
+                    entry.position(),
+                    Instant.ofEpochMilli(entry.timeMillis()),
+                    new TransferId(entry.idHigh(), entry.idLow()),
+                    entry.reference().orElse(null),
+                    entry.amount(),
+                    entry.balanceAfter()));
+        }
+        var key = new AccountKey(ledgers.getCode(read.ledger()), read.account());
+        boolean isComplete = reply.nextCursor().isEmpty();
+        recordRead(read.minPosition(), new Observation.StatementRead(reply.position(), key, entries, isComplete));
+    }
+
+    private void recordAccounts(Request.ListAccounts list, Reply.Accounts reply) {
+        requirePosition(list.position(), reply.position());
+        List<Account> accounts = reply.accounts().stream()
+                .map(account -> convertAccount(list.ledger(), account))
+                .toList();
+        var page = new AccountPage(reply.position(), accounts, reply.nextAccount());
+        recordRead(
+                list.position(),
+                new Observation.AccountPageRead(ledgers.getCode(list.ledger()), list.firstAccount(), page));
+    }
+
+    private void recordTotals(Request.ReadTotals read, Reply.Totals reply) {
+        requirePosition(read.position(), reply.position());
+        int expectedCount =
+                read.ledger() == Request.ALL_LEDGERS ? ledgers.getCodes().size() : 1;
+        requireEqual(expectedCount, reply.ledgers().size(), "one total per ledger", reply::toString);
+        for (Reply.LedgerTotal total : reply.ledgers()) {
+            String ledger = ledgers.getCode(total.ledger());
+            var totals =
+                    new LedgerTotals(ledger, reply.position(), total.accountCount(), total.total(), total.issued());
+            recordRead(read.position(), new Observation.TotalsRead(totals));
+        }
+    }
+
+    private static void requirePosition(long requested, long actual) {
+        if (requested != Request.LATEST) {
+            requireEqual(requested, actual, "a read uses the requested position", () -> "position");
+        }
+    }
+
+    private @Nullable Account convertAccount(int ledger, Reply.Account account) {
+        if (account.state() == Reply.STATE_NOT_FOUND) {
+            return null;
+        }
+        return new Account(
+                ledgers.getCode(ledger),
+                account.number(),
+                account.balance(),
+                account.overdraftLimit(),
+                AccountState.fromNumber(account.state()));
+    }
+
+    private void recordRead(long requestedPosition, Observation observation) {
+        context.getHistory().recordRead(getMinPosition(requestedPosition), observation);
+        highestPosition = Math.max(highestPosition, observation.position());
+    }
+
+    private long getMinPosition(long requestedPosition) {
+        return requestedPosition == Request.LATEST ? observedPosition : requestedPosition;
+    }
+}

@@ -1,0 +1,122 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** One run of a whole cluster of production nodes. The seed determines everything. */
+final class Simulation {
+    private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
+
+    private final RandomChoices random;
+    private final Scenario scenario;
+    private final SimulationContext context;
+    private final Scheduler scheduler;
+    private final Supervisor supervisor;
+    private final Workload workload;
+
+    /** settingOverrides replace the node settings that the seed draws. */
+    Simulation(long seed, Map<String, String> settingOverrides) {
+        random = new RandomChoices(new SplittableRandom(seed).split());
+        scenario = Scenario.drawScenario(random);
+        context = new SimulationContext(new ClusterGenerator(random).createCluster(scenario, settingOverrides), random);
+        scheduler = context.getScheduler();
+        supervisor = new Supervisor(context);
+        workload = new Workload(context, scenario);
+    }
+
+    Scenario getScenario() {
+        return scenario;
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    Statistics getStatistics() {
+        return context.getStatistics();
+    }
+
+    /** Throws an AssertionError if a promise is broken or a node stops without an injected cause. */
+    void run() {
+        scheduler.trace(() -> scenario + " " + context.getCluster().getConfig());
+        try {
+            runScenario();
+            context.getCluster().getNetwork().heal();
+            supervisor.restoreAll();
+            requireFinished("a healed cluster finishes every operation");
+            // The cluster must also take new work, on state that went through recovery.
+            workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
+            requireFinished("a healed cluster takes new operations");
+            new FinalAudit(context, workload.getAdmin()).auditCluster();
+        } finally {
+            // A needless rebuild is reported first, because it is the likely cause of any later failure.
+            supervisor.checkRebuilds();
+        }
+        collectStatistics();
+    }
+
+    private void runScenario() {
+        long trafficNanos = random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 8000) * MILLISECOND;
+        var faults = new FaultInjector(context, supervisor);
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            supervisor.scheduleStart(machine, random.drawLogUniform(1, 200 * MILLISECOND));
+        }
+        workload.startSetup();
+        boolean hasFaultsAtFirstStart = scenario == Scenario.RANDOM_FAULTS && random.drawChance(0.15);
+        if (!hasFaultsAtFirstStart) {
+            requireFinished("a new cluster starts");
+            context.requireProgress("a new cluster starts", PROGRESS_TIMEOUT_NANOS, this::isReady, () -> "not ready");
+        }
+        workload.scheduleTraffic((int) random.drawLogUniform(50, 800), trafficNanos);
+        if (scenario.isOutage()) {
+            new Outage(context, scenario, workload).runOutage(trafficNanos);
+        } else if (scenario == Scenario.RANDOM_FAULTS) {
+            faults.scheduleFaults(trafficNanos);
+            scheduler.runFor(trafficNanos);
+            faults.healFaults();
+        } else {
+            context.requireProgress(
+                    "a healthy cluster answers promptly",
+                    trafficNanos + 5 * SECOND,
+                    workload::isFinished,
+                    workload::describeUnfinished);
+        }
+        scheduler.trace(() -> "healing");
+    }
+
+    private boolean isReady() {
+        return context.getCluster().getMachines().stream()
+                .allMatch(machine -> machine.isActive()
+                        && machine.getRunningProcess().getNode().getStatus().ready());
+    }
+
+    private void requireFinished(String promise) {
+        context.requireProgress(promise, PROGRESS_TIMEOUT_NANOS, workload::isFinished, workload::describeUnfinished);
+    }
+
+    private void collectStatistics() {
+        Statistics statistics = context.getStatistics();
+        statistics.addCount("scenario." + scenario, 1);
+        statistics.addCount("simulated.milliseconds", scheduler.getNowNanos() / MILLISECOND);
+        statistics.addCount("simulated.events", scheduler.getEventCount());
+        context.getCluster().getLogEvents().forEach(event -> statistics.addCount("event." + event.name(), 1));
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            if (machine.isActive()) {
+                SimulatedProcess process = machine.getRunningProcess();
+                statistics.addCount("work_calls." + machine.getConfig().role(), process.getWorkCallCount());
+                process.readMetrics().forEach((key, value) -> {
+                    String name = key.substring(0, key.indexOf('['));
+                    if (name.endsWith("_total")) {
+                        statistics.addCount("metric." + name, value.longValue());
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Starts production nodes and restarts them, as a service manager would. A stop without an injected cause fails. */
+final class Supervisor {
+    private static final long RESTART_CHECK_INTERVAL_NANOS = 500 * MILLISECOND;
+
+    private final SimulationContext context;
+    private final Set<Integer> damagedNodes = new HashSet<>();
+
+    Supervisor(SimulationContext context) {
+        this.context = context;
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            machine.setFailureHandler(failure -> onFailure(machine, failure));
+        }
+    }
+
+    /** Starts machine after delayNanos, unless it is running by then. */
+    void scheduleStart(SimulatedMachine machine, long delayNanos) {
+        context.getScheduler().schedule(delayNanos, () -> {
+            if (machine.getProcess() == null) {
+                machine.start(NodeFactory::createNode);
+            }
+        });
+    }
+
+    /** Resumes or starts every node, and keeps starting those that were still shutting down. */
+    void restoreAll() {
+        for (SimulatedMachine machine : context.getCluster().getMachines()) {
+            if (machine.getProcess() != null && !machine.isActive()) {
+                machine.resume();
+            }
+            scheduleStart(machine, context.getRandom().drawLogUniform(1, 300) * MILLISECOND);
+        }
+        context.getScheduler().schedule(RESTART_CHECK_INTERVAL_NANOS, this::restoreAll);
+    }
+
+    /** Notes that machine's durable data was altered, which excuses a rebuild or a stop on corrupt data. */
+    void markDamaged(SimulatedMachine machine) {
+        damagedNodes.add(machine.getConfig().index());
+    }
+
+    void checkRebuilds() {
+        for (LogEvent event : context.getCluster().getLogEvents()) {
+            PromiseViolation.require(
+                    !event.name().equals("replica_rebuilding") || damagedNodes.contains(event.nodeIndex()),
+                    "replicas agree without rebuilding",
+                    () -> context.getCluster()
+                                    .getMachine(event.nodeIndex())
+                                    .getConfig()
+                                    .id() + " logged " + event);
+        }
+    }
+
+    private void onFailure(SimulatedMachine machine, Throwable failure) {
+        RandomChoices random = context.getRandom();
+        if (failure instanceof SimulatedDisk.InjectedCrash) {
+            if (random.drawChance(0.7)) {
+                machine.getDisk().losePower();
+            }
+        } else if (!isInjected(machine, failure)) {
+            throw new AssertionError(
+                    "node stopped: " + failure + " on " + machine.getConfig().id(), failure);
+        }
+        context.getStatistics().addCount("stop." + failure.getClass().getSimpleName(), 1);
+        scheduleStart(machine, random.drawLogUniform(10, 1000) * MILLISECOND);
+    }
+
+    private boolean isInjected(SimulatedMachine machine, Throwable failure) {
+        boolean isDamaged = damagedNodes.contains(machine.getConfig().index());
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).contains(SimulatedDisk.INJECTED_ERROR)
+                        || (isDamaged && cause instanceof CorruptDataException));
+    }
+}
