@@ -19,11 +19,10 @@ import java.util.function.LongUnaryOperator;
  */
 public final class ComponentHarness {
     private static final long TIMEOUT_NANOS = 600 * Scheduler.SECOND;
-    private static final LongUnaryOperator NO_WORK = nowNanos -> Long.MAX_VALUE;
 
     private final SimulatedCluster cluster;
     private final SimulatedMachine machine;
-    private LongUnaryOperator work = NO_WORK;
+    private LongUnaryOperator work = _ -> Long.MAX_VALUE;
     private BiConsumer<Link, ByteReader> messageHandler = (link, message) -> {};
 
     public ComponentHarness(long seed, Map<String, String> settings) {
@@ -98,7 +97,7 @@ public final class ComponentHarness {
     }
 
     private void startProcess() {
-        work = NO_WORK;
+        work = _ -> Long.MAX_VALUE;
         getDisk().cancelPendingFaults();
         machine.start(runtime -> new ScriptedNode(
                 (link, message) -> messageHandler.accept(link, message), nowNanos -> work.applyAsLong(nowNanos)));

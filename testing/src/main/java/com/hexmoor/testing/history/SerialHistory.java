@@ -166,13 +166,13 @@ final class SerialHistory {
         if (previous != null && entry.operation() instanceof Transfer transfer) {
             long amount = account.balance() - previous.balance();
             statements
-                    .computeIfAbsent(key, unused -> new ArrayList<>())
+                    .computeIfAbsent(key, _ -> new ArrayList<>())
                     .add(new StatementEntry(
                             entry.position(), time, transfer.id(), transfer.reference(), amount, account.balance()));
         }
     }
 
     private NavigableMap<Long, NavigableMap<Long, Account>> getVersions(String ledger) {
-        return versions.computeIfAbsent(ledger, unused -> new TreeMap<>());
+        return versions.computeIfAbsent(ledger, _ -> new TreeMap<>());
     }
 }

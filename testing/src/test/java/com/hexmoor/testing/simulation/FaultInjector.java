@@ -244,10 +244,9 @@ final class FaultInjector {
     }
 
     private void scheduleRepair(Runnable repair) {
-        Runnable entry = repair::run;
-        pendingRepairs.add(entry);
+        pendingRepairs.add(repair);
         context.getScheduler().schedule(drawDuration(), () -> {
-            if (pendingRepairs.remove(entry)) {
+            if (pendingRepairs.remove(repair)) {
                 repair.run();
             }
         });

@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The command behind bin/simulate. */
-@Command(name = "simulate", description = "Runs whole-cluster simulations and checks every promise.")
+@Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        description = "Runs whole-cluster simulations and checks every promise.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final int MAX_LISTED_SEEDS = 12;
     private static final int MAX_SUMMARY_LENGTH = 150;
@@ -39,9 +42,6 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a node setting.")
     private Map<String, String> settings = new TreeMap<>();
-
-    @Option(names = "--help", usageHelp = true, description = "Show this help.")
-    private boolean helpRequested;
 
     private final Statistics statistics = new Statistics();
     private final Map<String, TreeSet<Long>> seedsByFailure = new TreeMap<>();
