@@ -22,6 +22,11 @@ public enum ErrorCode {
 
     private static final ErrorCode[] VALUES = values();
 
+    @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.
+    public int getWireValue() {
+        return ordinal();
+    }
+
     /** Returns whether the same request may succeed later. */
     public boolean isRetryable() {
         return this == LEDGER_UNAVAILABLE || this == SEQUENCER_UNAVAILABLE || this == OVERLOADED || this == TIMEOUT;

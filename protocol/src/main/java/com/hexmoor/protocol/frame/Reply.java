@@ -43,7 +43,7 @@ public sealed interface Reply {
         }
 
         public void encodeBody(ByteWriter out) {
-            out.writeByte(code.ordinal()).writeString(message);
+            out.writeByte(code.getWireValue()).writeString(message);
         }
 
         public static Failure decodeBody(ByteReader in) {
@@ -247,7 +247,7 @@ public sealed interface Reply {
     /** A token; an empty scope means unscoped. */
     record TokenInfo(String id, String principal, TokenRole role, List<ScopeRange> scope) {
         void encode(ByteWriter out) {
-            out.writeString(id).writeString(principal).writeByte(role.ordinal());
+            out.writeString(id).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
         }
 

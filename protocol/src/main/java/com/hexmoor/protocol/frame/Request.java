@@ -188,7 +188,7 @@ public sealed interface Request {
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeString(principal).writeByte(role.ordinal());
+            out.writeByte(KIND).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
         }
     }

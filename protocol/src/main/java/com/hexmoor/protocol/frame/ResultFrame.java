@@ -79,7 +79,7 @@ public final class ResultFrame {
             return;
         }
         writeHeader(operationNumber, ERROR);
-        out.writeByte(code.ordinal()).writeString(message);
+        out.writeByte(code.getWireValue()).writeString(message);
         lastCode = code;
         lastMessage = message;
     }

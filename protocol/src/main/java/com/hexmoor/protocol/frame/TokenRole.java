@@ -9,6 +9,11 @@ public enum TokenRole {
     TRANSFER,
     ADMIN;
 
+    @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.
+    public int getWireValue() {
+        return ordinal();
+    }
+
     public boolean includesRole(TokenRole other) {
         return compareTo(other) >= 0;
     }

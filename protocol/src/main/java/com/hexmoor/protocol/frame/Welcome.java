@@ -13,7 +13,7 @@ public record Welcome(List<String> ledgers, String principal, TokenRole role, Li
     public void encode(ByteWriter out) {
         out.writeByte(FrameType.WELCOME);
         Lists.encode(ledgers, out, out::writeString);
-        out.writeString(principal).writeByte(role.ordinal());
+        out.writeString(principal).writeByte(role.getWireValue());
         ScopeRange.encodeList(scope, out);
     }
 

@@ -74,7 +74,7 @@ final class ClientConnections {
             if (connection.isOpen()
                     && table.findValidToken(connection.getToken().hash()) == null) {
                 connection.isRevoked = true;
-                if (connection.readPermits[ReadPermits.Kind.QUERIES.ordinal()] == 0) {
+                if (connection.readPermits[ReadPermits.Kind.QUERIES.getIndex()] == 0) {
                     endRevokedConnection(connection);
                 } else {
                     // The pending request may be this very revocation, whose reply follows the table.

@@ -40,18 +40,18 @@ final class GatewayMetrics {
     }
 
     void countOperationError(ErrorCode code) {
-        operationErrorCounts[code.ordinal()]++;
+        operationErrorCounts[code.getWireValue()]++;
     }
 
     void countReply(Reply reply) {
         requestCount++;
         if (reply instanceof Reply.Failure failure) {
-            requestErrorCounts[failure.code().ordinal()]++;
+            requestErrorCounts[failure.code().getWireValue()]++;
         }
     }
 
     void countDisconnect(ErrorCode code) {
-        disconnectCounts[code.ordinal()]++;
+        disconnectCounts[code.getWireValue()]++;
     }
 
     private static void registerCodes(NodeRuntime runtime, String name, String help, long[] counts) {
@@ -59,7 +59,7 @@ final class GatewayMetrics {
             runtime.registerMetric(
                     "hexmoor_gateway_" + name + "_total",
                     help,
-                    () -> counts[code.ordinal()],
+                    () -> counts[code.getWireValue()],
                     "code",
                     code.getPublicName());
         }

@@ -12,7 +12,12 @@ final class ReadPermits {
     /** Cheap balance reads and expensive queries have separate limits too. */
     enum Kind {
         BALANCE_ITEMS,
-        QUERIES
+        QUERIES;
+
+        @SuppressWarnings("EnumOrdinal") // It only indexes arrays in memory.
+        int getIndex() {
+            return ordinal();
+        }
     }
 
     private final long[] limits;
@@ -24,7 +29,7 @@ final class ReadPermits {
             runtime.registerMetric(
                     "hexmoor_gateway_reads_in_flight",
                     "Permits held by unanswered requests",
-                    () -> used[kind.ordinal()],
+                    () -> used[kind.getIndex()],
                     "kind",
                     getName(kind));
         }
@@ -32,7 +37,7 @@ final class ReadPermits {
 
     /** Takes permitCount permits and returns null, or returns the refusal. */
     Reply.@Nullable Failure acquirePermits(ClientConnection connection, Kind kind, int permitCount) {
-        int index = kind.ordinal();
+        int index = kind.getIndex();
         // A connection may take half of what the others leave, so some permits stay free for a new one.
         long available = limits[index] - used[index];
         if (connection.readPermits[index] + permitCount > available) {
@@ -46,8 +51,8 @@ final class ReadPermits {
     }
 
     void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
-        used[kind.ordinal()] -= permitCount;
-        connection.readPermits[kind.ordinal()] -= permitCount;
+        used[kind.getIndex()] -= permitCount;
+        connection.readPermits[kind.getIndex()] -= permitCount;
     }
 
     boolean isIdle() {
