@@ -4,7 +4,7 @@ package com.hexmoor.server.sequencer;
 final class GatewayProtocol {
     static final int FIRST_TYPE = 20;
 
-    /** Gateway to sequencer, first on each link: long session. */
+    /** Gateway to sequencer, first on each link and to each new leader, which answers with its tokens: long session. */
     static final int HELLO = 20;
 
     /**
@@ -14,7 +14,7 @@ final class GatewayProtocol {
      */
     static final int LEADER_STATE = 21;
 
-    /** Gateway to leader: varint first unplaced sequence number, then a chunk. */
+    /** Gateway to leader: a {@link SubmittedChunk}. */
     static final int APPEND_CHUNK = 22;
 
     /** Leader to gateway: items of varint sequence number, varint first position and varint time. */
@@ -34,9 +34,6 @@ final class GatewayProtocol {
 
     /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id. */
     static final int TOKEN_COMMAND_DONE = 28;
-
-    /** The most chunks that a session has sent and not seen placed. A sequencer keeps as many placements. */
-    static final int MAX_CHUNKS_IN_FLIGHT = 512;
 
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
 

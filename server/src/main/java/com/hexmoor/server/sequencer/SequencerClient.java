@@ -3,15 +3,20 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.sequencer.SessionTable.Placement;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Slice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,6 +40,7 @@ public final class SequencerClient {
     private static final long READ_TIMEOUT_NANOS = 2_000_000_000;
     private static final long READ_INTERVAL_NANOS = 1_000_000;
     private static final long LEADER_TIMEOUT_NANOS = 2_000_000_000;
+    private static final int MAX_CHUNKS_IN_FLIGHT = 512;
     private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
 
     /** Receives what the leader reports. */
@@ -46,7 +52,7 @@ public final class SequencerClient {
         void onTokenTableChanged(TokenTable table);
     }
 
-    private record PendingChunk(Batch.Chunk chunk, long appendNanos) {}
+    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, long appendNanos) {}
 
     private record PendingRead(long requestId, long startNanos, LongConsumer onPosition) {}
 
@@ -59,6 +65,7 @@ public final class SequencerClient {
     private final List<NodeConfig> sequencers;
     private final @Nullable Link[] greetedLinks;
     private final ByteWriter out = new ByteWriter();
+    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
     private @Nullable Link leaderLink;
     private long leaderTerm;
@@ -128,7 +135,7 @@ public final class SequencerClient {
         }
         byte[] copy = Arrays.copyOfRange(records, offset, offset + length);
         var chunk = new Batch.Chunk(session, nextSequenceNumber, operationCount, copy, 0, length);
-        chunksToSend.add(new PendingChunk(chunk, runtime.getNanoTime()));
+        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), runtime.getNanoTime()));
         unplacedBytes += length;
         return nextSequenceNumber++;
     }
@@ -218,12 +225,27 @@ public final class SequencerClient {
         return Math.min(deadlineNanos, sendReadRequest(link, nowNanos));
     }
 
+    private BitSet findLedgers(Batch.Chunk chunk) {
+        var ledgers = new BitSet();
+        var batch = new Batch(LogCursor.START, LogCursor.START, 0, List.of(chunk));
+        Slice.visitRecords(batch, participants, (_, _, _, _, participantCount) -> {
+            for (int index = 0; index < participantCount; index++) {
+                ledgers.set(participants[index]);
+            }
+        });
+        return ledgers;
+    }
+
+    private void sendHello(Link link) {
+        link.send(out.clear().writeByte(GatewayProtocol.HELLO).writeLong(session));
+    }
+
     private void greetSequencers() {
         for (int index = 0; index < greetedLinks.length; index++) {
             Link link = peerLinks.getLink(sequencers.get(index).index());
             if (!link.equals(greetedLinks[index])) {
                 greetedLinks[index] = link;
-                link.send(out.clear().writeByte(GatewayProtocol.HELLO).writeLong(session));
+                sendHello(link);
             }
         }
     }
@@ -243,6 +265,7 @@ public final class SequencerClient {
         }
         boolean isNewLeader = !isCurrent || term != leaderTerm;
         if (isNewLeader) {
+            sendHello(link);
             lastSentCommandId = 0;
             isReadInFlight = false;
         }
@@ -260,32 +283,30 @@ public final class SequencerClient {
 
     private void sendChunks(Link link) {
         while (!chunksToSend.isEmpty()
-                && chunksInFlight.size() < GatewayProtocol.MAX_CHUNKS_IN_FLIGHT
+                && chunksInFlight.size() < MAX_CHUNKS_IN_FLIGHT
                 && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
             chunksInFlight.add(chunksToSend.removeFirst());
             Batch.Chunk chunk = chunksInFlight.getLast().chunk;
             bytesInFlight += chunk.length();
             lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
-            out.clear().writeByte(GatewayProtocol.APPEND_CHUNK);
-            chunk.encode(out.writeVarint(chunksInFlight.getFirst().chunk.sequenceNumber()));
+            new SubmittedChunk(chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
+                    .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
             link.send(out);
         }
     }
 
     private void onPlacements(ByteReader message) {
         while (message.hasRemaining()) {
-            long sequenceNumber = message.readVarint();
-            long firstPosition = message.readVarint();
-            long timeMillis = message.readVarint();
+            Placement placement = Placement.decode(message);
             ArrayDeque<PendingChunk> queue = chunksInFlight.isEmpty() ? chunksToSend : chunksInFlight;
             // Any other placement is a repeat, or is reported again when its chunk is resent.
-            if (!queue.isEmpty() && queue.getFirst().chunk.sequenceNumber() == sequenceNumber) {
+            if (!queue.isEmpty() && queue.getFirst().chunk.sequenceNumber() == placement.sequenceNumber()) {
                 boolean wasInFlight = !chunksInFlight.isEmpty();
                 Batch.Chunk chunk = queue.removeFirst().chunk;
                 unplacedBytes -= chunk.length();
                 bytesInFlight -= wasInFlight ? chunk.length() : 0;
-                committedPosition = Math.max(committedPosition, firstPosition + chunk.operationCount() - 1);
-                listener.onChunkPlaced(sequenceNumber, firstPosition, timeMillis);
+                committedPosition = Math.max(committedPosition, placement.firstPosition() + chunk.operationCount() - 1);
+                listener.onChunkPlaced(placement.sequenceNumber(), placement.firstPosition(), placement.timeMillis());
             }
         }
     }

@@ -1,0 +1,138 @@
+package com.hexmoor.server.raft;
+
+import com.hexmoor.server.raft.RaftMessage.AppendReply;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** Leads one term: replication, commit, heartbeat rounds, check-quorum and leadership transfer. */
+final class Leader {
+    /** Check-quorum ends the leadership after this many election timeouts without a reply. */
+    private static final int QUORUM_TIMEOUT_FACTOR = 4;
+
+    private final RaftState state;
+    private final BackgroundQueue readQueue;
+    private final Replicator[] replicators;
+    private final long firstIndexOfTerm;
+    private long round = 1;
+    private boolean isRoundRequested;
+    private long nextHeartbeatNanos;
+
+    /** Counted in heartbeats, not in time, so that a pause of this process does not look like lost followers. */
+    private long unansweredHeartbeatCount;
+
+    private long transferDeadlineNanos;
+    private boolean isTransferSent;
+
+    Leader(RaftState state, BackgroundQueue readQueue) {
+        this.state = state;
+        this.readQueue = readQueue;
+        firstIndexOfTerm = state.log.getLastIndex() + 1;
+        replicators = state.peers.stream()
+                .map(peer -> new Replicator(state, readQueue, state.links.getLink(peer), state.log.getLastIndex()))
+                .toArray(Replicator[]::new);
+    }
+
+    /** Returns whether an entry of this term is committed, and with it everything from earlier terms. */
+    boolean hasCommittedInTerm() {
+        return state.getCommitIndex() >= firstIndexOfTerm;
+    }
+
+    boolean hasLostQuorum() {
+        return unansweredHeartbeatCount * state.timeout.getHeartbeatIntervalNanos()
+                > QUORUM_TIMEOUT_FACTOR * state.timeout.getNanos();
+    }
+
+    boolean hasRecentQuorum() {
+        long sinceNanos = state.runtime.getNanoTime() - state.timeout.getNanos();
+        return formsMajority(replicator -> replicator.hasRepliedSince(sinceNanos));
+    }
+
+    boolean hasHealthyQuorum() {
+        return formsMajority(Replicator::isHealthy);
+    }
+
+    /** Returns the number of a heartbeat round that starts after this call. */
+    long requestRound() {
+        isRoundRequested = true;
+        return round + 1;
+    }
+
+    /** Returns the last round that a trusted majority has answered. */
+    long getConfirmedRound() {
+        return findMajorityValue(round, Replicator::getConfirmedRound);
+    }
+
+    /** Hands the leadership to the first healthy follower that has the whole log, giving up after two timeouts. */
+    void startTransfer() {
+        transferDeadlineNanos = state.runtime.getNanoTime() + 2 * state.timeout.getNanos();
+        isTransferSent = false;
+    }
+
+    boolean isTransferring() {
+        return state.runtime.getNanoTime() < transferDeadlineNanos;
+    }
+
+    void onAppendReply(Link link, AppendReply reply) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getLink().equals(link)) {
+                replicator.onReply(reply);
+                unansweredHeartbeatCount = 0;
+            }
+        }
+    }
+
+    /** Commits what a trusted majority has made durable. The leader's own disk is just one of the copies. */
+    void advanceCommitIndex() {
+        long index = findMajorityValue(state.log.getWriter().getDurableIndex(), Replicator::getTrustedMatchIndex);
+        if (index >= firstIndexOfTerm) {
+            state.commitThrough(index);
+        }
+    }
+
+    /** Sends what is due to each follower, and returns the time of the next heartbeat. */
+    long replicate(long nowNanos) {
+        if (nowNanos >= nextHeartbeatNanos) {
+            nextHeartbeatNanos = nowNanos + state.timeout.getHeartbeatIntervalNanos();
+            unansweredHeartbeatCount++;
+            isRoundRequested = true;
+        }
+        round += isRoundRequested ? 1 : 0;
+        isRoundRequested = false;
+        long lastIndex = state.log.getLastIndex();
+        for (int slot = 0; slot < replicators.length; slot++) {
+            Link link = state.links.getLink(state.peers.get(slot));
+            if (!link.equals(replicators[slot].getLink())) {
+                replicators[slot] = new Replicator(state, readQueue, link, lastIndex);
+            }
+            Replicator replicator = replicators[slot];
+            replicator.replicate(round, nowNanos);
+            if (isTransferring()
+                    && !isTransferSent
+                    && replicator.isHealthy()
+                    && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos())
+                    && replicator.getTrustedMatchIndex() == lastIndex) {
+                isTransferSent = true;
+                state.send(link, new RaftMessage.TimeoutNow(state.getTerm()));
+            }
+        }
+        return nextHeartbeatNanos;
+    }
+
+    private boolean formsMajority(Predicate<Replicator> condition) {
+        return findMajorityValue(1, replicator -> condition.test(replicator) ? 1 : 0) == 1;
+    }
+
+    /** Returns the highest value that a majority has reached. A closed link's follower may have restarted. */
+    private long findMajorityValue(long ownValue, ToLongFunction<Replicator> getValue) {
+        var values = new long[replicators.length + 1];
+        for (int slot = 0; slot < replicators.length; slot++) {
+            values[slot] = replicators[slot].getLink().isOpen() ? getValue.applyAsLong(replicators[slot]) : 0;
+        }
+        values[replicators.length] = ownValue;
+        Arrays.sort(values);
+        return values[values.length - state.getMajority()];
+    }
+}

@@ -1,0 +1,177 @@
+package com.hexmoor.server.raft;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the log's changes to its files, in order and off the node thread. One group is in flight at a time and ends
+ * with one fsync; whatever arrives meanwhile forms the next group.
+ */
+final class LogWriter {
+    private static final int MAX_SPARE_COUNT = 16;
+    private static final long SPACE_CHECK_INTERVAL_NANOS = 500_000_000;
+
+    private final LogFiles files;
+    private final BackgroundQueue writeQueue;
+    private final BackgroundQueue preallocationQueue;
+    private final int segmentBytes;
+    private final long minimumFreeBytes;
+    private final ArrayDeque<Long> spares;
+    private long nextSpare;
+    private boolean isPreallocating;
+
+    private List<Runnable> pendingOperations = new ArrayList<>();
+    private List<Runnable> pendingCallbacks = new ArrayList<>();
+    private boolean isWriting;
+    private long appendedIndex;
+    private long indexInFlight;
+    private long durableIndex;
+    private long durableTerm;
+    private long appendedBytes;
+    private long durableBytes;
+    private long groupCount;
+
+    private long freeBytes;
+    private long bytesAtSpaceCheck;
+    private long nextSpaceCheckNanos;
+
+    LogWriter(NodeRuntime runtime, LogFiles files, int segmentBytes, long lastIndex, long term) {
+        this.files = files;
+        this.segmentBytes = segmentBytes;
+        minimumFreeBytes = runtime.getCluster().settings().getLong("log_minimum_free_bytes", 8L * segmentBytes);
+        writeQueue = runtime.createBackgroundQueue("log-write");
+        preallocationQueue = runtime.createBackgroundQueue("log-preallocate");
+        spares = new ArrayDeque<>(files.listSpares());
+        nextSpare = spares.isEmpty() ? 0 : spares.getLast() + 1;
+        appendedIndex = lastIndex;
+        durableIndex = lastIndex;
+        durableTerm = term;
+        freeBytes = files.getFreeBytes();
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
+    }
+
+    long getDurableTerm() {
+        return durableTerm;
+    }
+
+    long getUnwrittenBytes() {
+        return appendedBytes - durableBytes;
+    }
+
+    long getAppendedBytes() {
+        return appendedBytes;
+    }
+
+    long getGroupCount() {
+        return groupCount;
+    }
+
+    DiskSpace getDiskSpace() {
+        long remainingBytes = freeBytes - (appendedBytes - bytesAtSpaceCheck);
+        if (remainingBytes >= minimumFreeBytes) {
+            return DiskSpace.SUFFICIENT;
+        }
+        return remainingBytes >= minimumFreeBytes / 4 ? DiskSpace.LOW : DiskSpace.EXHAUSTED;
+    }
+
+    void saveTerm(long term) {
+        pendingOperations.add(() -> files.saveTerm(term));
+        pendingCallbacks.add(() -> durableTerm = term);
+    }
+
+    void createSegment(Segment segment) {
+        Long spare = spares.poll();
+        pendingOperations.add(() -> files.createSegment(segment, spare));
+    }
+
+    void append(Segment segment, int fileOffset, LogEntry entry) {
+        pendingOperations.add(() -> files.write(segment, fileOffset, entry.bytes, entry.offset, entry.length));
+        appendedIndex = entry.getIndex();
+        appendedBytes += entry.length;
+    }
+
+    /** Writes byteCount bytes of entries, adjacent in one array from firstEntry on, at the start of segment. */
+    void rewrite(Segment segment, LogEntry firstEntry, int byteCount, Runnable onDurable) {
+        pendingOperations.add(
+                () -> files.write(segment, FileHeader.BYTE_COUNT, firstEntry.bytes, firstEntry.offset, byteCount));
+        pendingCallbacks.add(onDurable);
+    }
+
+    /** Records that the entries after index are void. Their bytes stay until the next append overwrites them. */
+    void truncateAfter(long index) {
+        appendedIndex = Math.min(appendedIndex, index);
+        indexInFlight = Math.min(indexInFlight, index);
+        durableIndex = Math.min(durableIndex, index);
+    }
+
+    void deleteSegment(Segment segment) {
+        pendingOperations.add(() -> files.deleteSegment(segment.getFirstIndex()));
+        pendingCallbacks.add(segment::release);
+    }
+
+    void recycleSegment(Segment segment) {
+        if (spares.size() >= MAX_SPARE_COUNT) {
+            deleteSegment(segment);
+            return;
+        }
+        long spare = nextSpare++;
+        spares.add(spare);
+        pendingOperations.add(() -> files.recycleSegment(segment.getFirstIndex(), spare));
+        pendingCallbacks.add(segment::release);
+    }
+
+    /** Starts the next group if none is in flight. */
+    void flush(long nowNanos) {
+        maintainSpares();
+        boolean checksSpace = nowNanos >= nextSpaceCheckNanos || appendedBytes - bytesAtSpaceCheck > segmentBytes / 4;
+        if (isWriting || (pendingOperations.isEmpty() && !checksSpace)) {
+            return;
+        }
+        List<Runnable> operations = pendingOperations;
+        List<Runnable> callbacks = pendingCallbacks;
+        pendingOperations = new ArrayList<>();
+        pendingCallbacks = new ArrayList<>();
+        long groupEndBytes = appendedBytes;
+        indexInFlight = appendedIndex;
+        isWriting = true;
+        writeQueue.compute(
+                () -> {
+                    operations.forEach(Runnable::run);
+                    files.sync();
+                    return checksSpace ? files.getFreeBytes() : 0L;
+                },
+                measuredFreeBytes -> {
+                    isWriting = false;
+                    groupCount += operations.isEmpty() ? 0 : 1;
+                    durableIndex = indexInFlight;
+                    durableBytes = groupEndBytes;
+                    if (checksSpace) {
+                        freeBytes = measuredFreeBytes;
+                        bytesAtSpaceCheck = groupEndBytes;
+                        nextSpaceCheckNanos = nowNanos + SPACE_CHECK_INTERVAL_NANOS;
+                    }
+                    callbacks.forEach(Runnable::run);
+                });
+    }
+
+    private void maintainSpares() {
+        while (freeBytes < minimumFreeBytes && !spares.isEmpty()) {
+            long spare = spares.removeFirst();
+            pendingOperations.add(() -> files.deleteSpare(spare));
+        }
+        if (spares.isEmpty() && !isPreallocating && freeBytes > minimumFreeBytes + 2L * segmentBytes) {
+            long spare = nextSpare++;
+            isPreallocating = true;
+            preallocationQueue.execute(() -> files.preallocateSpare(spare, segmentBytes), () -> {
+                isPreallocating = false;
+                spares.add(spare);
+            });
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package com.hexmoor.server.raft;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.raft.RaftMessage.Append;
+import com.hexmoor.server.raft.RaftMessage.AppendReply;
+import com.hexmoor.server.raft.RaftMessage.TermQuery;
+import com.hexmoor.server.raft.RaftMessage.TermReply;
+import com.hexmoor.server.raft.RaftMessage.TimeoutNow;
+import com.hexmoor.server.raft.RaftMessage.VoteReply;
+import com.hexmoor.server.raft.RaftMessage.VoteRequest;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of the sequencers' Raft group. It routes messages and owns the transitions between roles. A duty cycle
+ * calls {@link #updateState}, then {@link #append} for new entries, then {@link #sendOutput}.
+ */
+public final class Raft {
+    /** Message types up to this one belong to the group. */
+    public static final int LAST_MESSAGE_TYPE = 19;
+
+    /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
+    @FunctionalInterface
+    public interface StateMachine {
+        void applyEntry(LogEntry entry);
+    }
+
+    /** The indexes from fromIndex up to, but not including, toIndex. */
+    public record IndexRange(long fromIndex, long toIndex) {}
+
+    private final SegmentLog log;
+    private final RaftState state;
+    private final RestartRule restartRule;
+    private final Election election;
+    private final BackgroundQueue readQueue;
+    private final SegmentRepair repair;
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+
+    /** Applies the entries that the recovered log knows to be committed. */
+    public Raft(NodeRuntime runtime, SegmentLog log, StateMachine stateMachine) {
+        this.log = log;
+        state = new RaftState(runtime, log, stateMachine);
+        restartRule = new RestartRule(state);
+        election = new Election(state, restartRule);
+        readQueue = runtime.createBackgroundQueue("log-read");
+        repair = new SegmentRepair(state, readQueue);
+        state.commitThrough(log.getRecoveredCommitIndex());
+        registerMetrics(runtime);
+    }
+
+    public long getTerm() {
+        return state.getTerm();
+    }
+
+    public long getCommitIndex() {
+        return state.getCommitIndex();
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Returns whether this node's votes and acknowledgements count toward a majority. */
+    public boolean isTrusted() {
+        return restartRule.isTrusted();
+    }
+
+    /** Returns whether this node is a leader with recent replies, or has caught up with a live one. */
+    public boolean isCurrent() {
+        return leader != null
+                ? leader.hasCommittedInTerm() && leader.hasRecentQuorum()
+                : follower != null && follower.hasLiveLeader() && follower.isCaughtUp();
+    }
+
+    /** Returns whether this node leads and has applied everything that any earlier leader committed. */
+    public boolean hasCommittedInTerm() {
+        return leader != null && leader.hasCommittedInTerm();
+    }
+
+    /** Returns whether this node leads enough trusted followers with disk space to commit new entries. */
+    public boolean hasHealthyQuorum() {
+        return leader != null && leader.hasHealthyQuorum();
+    }
+
+    /** Returns whether a leadership transfer is under way, during which nothing should be appended. */
+    public boolean isTransferring() {
+        return leader != null && leader.isTransferring();
+    }
+
+    public void transferLeadership() {
+        getLeader().startTransfer();
+    }
+
+    /** Starts a ReadIndex check on the leader, and returns the round to pass to {@link #isRoundConfirmed}. */
+    public long requestRound() {
+        return getLeader().requestRound();
+    }
+
+    /** Returns whether the applied state includes everything committed before round was requested in this term. */
+    public boolean isRoundConfirmed(long round) {
+        return hasCommittedInTerm() && getLeader().getConfirmedRound() >= round;
+    }
+
+    /** Appends an entry on the leader. buffer comes from {@link LogEntry#createBuffer} and is not copied. */
+    public LogEntry append(int type, long position, ByteWriter buffer) {
+        getLeader();
+        LogEntry entry = LogEntry.create(
+                buffer, type, log.getLastIndex() + 1, getTerm(), getCommitIndex(), position, log.getLastChecksum());
+        log.append(entry);
+        return entry;
+    }
+
+    /**
+     * Returns the index below which whole segments may be dropped. The segment after a gap must start with an entry
+     * that the durable log itself proves committed, or recovery would discard it.
+     */
+    public long getDropLimitIndex() {
+        long stableIndex = Math.min(getCommitIndex(), log.getWriter().getDurableIndex());
+        var stable = log.getSegments().floorEntry(stableIndex);
+        Long limitIndex = stable == null
+                ? null
+                : log.getSegments().floorKey(stable.getValue().getCommitIndexAtStart());
+        return limitIndex == null ? 0 : limitIndex;
+    }
+
+    /** Sets the gaps of the log that should be filled from the peers. */
+    public void setNeededGaps(List<IndexRange> gaps) {
+        repair.setNeededGaps(gaps);
+    }
+
+    /** Handles a message whose first byte, type, has already been read. */
+    public void onMessage(Link link, int type, ByteReader message) {
+        switch (type) {
+            case SegmentRepair.FETCH_SEGMENT -> repair.onFetchSegment(link, message);
+            case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
+            default -> onRaftMessage(link, RaftMessage.decode(type, message));
+        }
+    }
+
+    public void onClosed(Link link) {
+        if (follower != null && link.equals(follower.getLeaderLink())) {
+            election.expedite();
+        }
+    }
+
+    /** Advances the role and the commit index. A new leader must append an entry before {@link #sendOutput}. */
+    public void updateState() {
+        if (election.hasWonPreVote()) {
+            startElection();
+        }
+        if (election.claimVictory()) {
+            // The votes prove that this log has every committed entry.
+            restartRule.onCaughtUp();
+            leader = new Leader(state, readQueue);
+            state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
+        }
+        if (leader != null) {
+            leader.advanceCommitIndex();
+            if (leader.hasLostQuorum()) {
+                stepDown("no reply from a majority");
+                election.postpone();
+            }
+        }
+    }
+
+    /** Starts disk writes and sends messages, and returns the time of the next duty cycle at the latest. */
+    public long sendOutput(long nowNanos) {
+        repair.requestSegment(nowNanos);
+        log.getWriter().flush(nowNanos);
+        log.evictEntries(getCommitIndex());
+        state.sendHeldMessages();
+        restartRule.sendQueries(nowNanos);
+        if (leader != null) {
+            return leader.replicate(nowNanos);
+        }
+        if (follower != null) {
+            follower.acknowledge();
+        }
+        // An election should not have to wait for a handshake.
+        state.peers.forEach(state.links::getLink);
+        return Math.min(election.checkTimer(nowNanos), nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
+    }
+
+    /** Adds one sentence for each thing that is wrong or that this node waits for. */
+    public void addProblems(List<String> problems) {
+        restartRule.addProblems(problems);
+        if (leader != null && !leader.hasHealthyQuorum()) {
+            problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
+        } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
+            problems.add("No leader: an election needs two trusted sequencers, or all three.");
+        }
+        if (log.getDiskSpace() != DiskSpace.SUFFICIENT) {
+            problems.add("The disk has less free space than log_minimum_free_bytes.");
+        }
+        for (IndexRange damaged : repair.findDamagedSegments()) {
+            problems.add("The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
+        }
+    }
+
+    private void onRaftMessage(Link link, RaftMessage message) {
+        if (message.term() > getTerm()) {
+            startTerm(message.term());
+        }
+        boolean isCurrentTerm = message.term() == getTerm();
+        switch (message) {
+            case TermQuery _ -> state.send(link, new TermReply(getTerm()));
+            case TermReply _ -> restartRule.onTermReply(link.getPeer());
+            case VoteRequest request ->
+                election.onVoteRequest(link, request, leader != null || (follower != null && follower.hasLiveLeader()));
+            case VoteReply reply -> election.onVoteReply(link.getPeer(), reply);
+            case Append append when isCurrentTerm -> onAppend(link, append);
+            case Append _ -> state.send(link, new AppendReply(getTerm(), 0, 0, false, 0, false, log.getDiskSpace()));
+            case AppendReply reply -> {
+                if (leader != null && isCurrentTerm) {
+                    leader.onAppendReply(link, reply);
+                }
+            }
+            case TimeoutNow _ -> {
+                if (isCurrentTerm && isTrusted()) {
+                    startElection();
+                }
+            }
+        }
+    }
+
+    private void onAppend(Link link, Append append) {
+        if (leader != null) {
+            throw new IllegalStateException(state.getNodeId(link.getPeer()) + " also leads term=" + getTerm());
+        }
+        if (follower == null) {
+            follower = new Follower(state, restartRule, link, append.lastIndex());
+        }
+        election.postpone();
+        follower.onAppend(link, append);
+    }
+
+    private void startElection() {
+        startTerm(getTerm() + 1);
+        election.startVote();
+    }
+
+    private void startTerm(long term) {
+        stepDown("a higher term exists");
+        follower = null;
+        state.saveTerm(term);
+        state.timeout.lengthen();
+        election.onNewTerm();
+    }
+
+    private void stepDown(String reason) {
+        if (leader != null) {
+            state.runtime.log(Level.INFO, "leader_stepped_down", "term", getTerm(), "reason", reason);
+            leader = null;
+        }
+    }
+
+    private Leader getLeader() {
+        return Objects.requireNonNull(leader, "this sequencer is not the leader");
+    }
+
+    private void registerMetrics(NodeRuntime runtime) {
+        LogWriter writer = log.getWriter();
+        runtime.registerMetric("hexmoor_raft_term", "The current term.", this::getTerm);
+        runtime.registerMetric("hexmoor_raft_leader", "1 on the leader.", () -> isLeader() ? 1 : 0);
+        runtime.registerMetric("hexmoor_raft_trusted", "1 once caught up since the restart.", () -> isTrusted() ? 1 : 0);
+        runtime.registerMetric("hexmoor_raft_commit_index", "The last committed entry.", this::getCommitIndex);
+        runtime.registerMetric("hexmoor_raft_last_index", "The last appended entry.", log::getLastIndex);
+        runtime.registerMetric(
+                "hexmoor_raft_election_timeout_seconds", "The adaptive timeout.", () -> state.timeout.getNanos() / 1e9);
+        runtime.registerMetric("hexmoor_log_appended_bytes_total", "Bytes appended.", writer::getAppendedBytes);
+        runtime.registerMetric("hexmoor_log_unwritten_bytes", "Bytes not yet durable.", writer::getUnwrittenBytes);
+        runtime.registerMetric("hexmoor_log_syncs_total", "Groups of writes made durable.", writer::getGroupCount);
+        runtime.registerMetric(
+                "hexmoor_log_segments",
+                "Retained segments.",
+                () -> log.getSegments().size());
+    }
+}

@@ -1,0 +1,153 @@
+package com.hexmoor.server.raft;
+
+import com.hexmoor.server.raft.RaftMessage.Append;
+import com.hexmoor.server.raft.RaftMessage.AppendReply;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The leader's pipeline to one follower, over one link. A new link gets a new instance, with no acknowledgements. */
+final class Replicator {
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final long READ_RETRY_NANOS = 100_000_000;
+
+    private record SentAppend(long lastIndex, long byteCount) {}
+
+    private final RaftState state;
+    private final SegmentLog log;
+    private final BackgroundQueue readQueue;
+    private final Link link;
+    private final long windowBytes;
+    private final ArrayDeque<SentAppend> appendsInFlight = new ArrayDeque<>();
+    private long bytesInFlight;
+    private long stream = 1;
+    private long sentIndex;
+    private long sentRound;
+    private long sentCommitIndex;
+    private boolean isReading;
+    private long nextReadNanos;
+    private List<LogEntry> loadedEntries = List.of();
+
+    private long matchIndex;
+    private long confirmedRound;
+    private long lastReplyNanos;
+    private boolean isTrusted;
+    private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
+
+    /** Assumes that the follower has the log through sentIndex, until it rejects an append. */
+    Replicator(RaftState state, BackgroundQueue readQueue, Link link, long sentIndex) {
+        this.state = state;
+        this.readQueue = readQueue;
+        this.link = link;
+        this.sentIndex = sentIndex;
+        log = state.log;
+        windowBytes = Math.min(16 << 20, state.runtime.getMemoryBytes() / 16);
+    }
+
+    Link getLink() {
+        return link;
+    }
+
+    /** Returns the acknowledged index that counts toward a commit. */
+    long getTrustedMatchIndex() {
+        return isTrusted ? matchIndex : 0;
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    boolean hasRepliedSince(long timeNanos) {
+        return link.isOpen() && lastReplyNanos != 0 && lastReplyNanos >= timeNanos;
+    }
+
+    /** Returns whether the follower counts toward a commit and has room for new chunks. */
+    boolean isHealthy() {
+        return link.isOpen() && isTrusted && diskSpace == DiskSpace.SUFFICIENT;
+    }
+
+    void onReply(AppendReply reply) {
+        lastReplyNanos = state.runtime.getNanoTime();
+        isTrusted = reply.isTrusted();
+        diskSpace = reply.diskSpace();
+        if (isTrusted) {
+            confirmedRound = Math.max(confirmedRound, reply.round());
+        }
+        if (reply.isAccepted()) {
+            matchIndex = Math.max(matchIndex, reply.index());
+            while (!appendsInFlight.isEmpty() && appendsInFlight.getFirst().lastIndex <= matchIndex) {
+                bytesInFlight -= appendsInFlight.removeFirst().byteCount;
+            }
+        } else if (reply.stream() == stream) {
+            // The follower's committed entries match for certain, so one rejection finds the point to resume from.
+            stream++;
+            sentIndex = Math.min(Math.max(matchIndex, reply.index()), log.getLastIndex());
+            appendsInFlight.clear();
+            bytesInFlight = 0;
+            loadedEntries = List.of();
+        }
+    }
+
+    /** Sends the entries that fit in the window, and otherwise a heartbeat if round or the commit index is new. */
+    void replicate(long round, long nowNanos) {
+        if (!link.isOpen() || link.getQueuedBytes() > 2 * windowBytes) {
+            return;
+        }
+        while (sentIndex < log.getLastIndex() && bytesInFlight < windowBytes && diskSpace != DiskSpace.EXHAUSTED) {
+            List<LogEntry> entries = takeEntries(nowNanos);
+            if (entries.isEmpty()) {
+                break;
+            }
+            sendAppend(round, entries);
+            long byteCount = entries.stream().mapToLong(entry -> entry.length).sum();
+            sentIndex = entries.getLast().getIndex();
+            appendsInFlight.add(new SentAppend(sentIndex, byteCount));
+            bytesInFlight += byteCount;
+        }
+        if (round > sentRound || Math.min(state.getCommitIndex(), sentIndex) > sentCommitIndex) {
+            sendAppend(round, List.of());
+        }
+    }
+
+    private List<LogEntry> takeEntries(long nowNanos) {
+        if (!loadedEntries.isEmpty()) {
+            List<LogEntry> entries = loadedEntries;
+            loadedEntries = List.of();
+            return entries;
+        }
+        if (isReading) {
+            return List.of();
+        }
+        long fromIndex = log.skipGap(sentIndex + 1);
+        int maxBytes = (int) Math.min(MAX_APPEND_BYTES, windowBytes / 2);
+        List<LogEntry> entries = log.readCached(fromIndex, Long.MAX_VALUE, maxBytes);
+        if (entries.isEmpty() && nowNanos >= nextReadNanos) {
+            long readStream = stream;
+            isReading = true;
+            log.read(readQueue, fromIndex, state.getCommitIndex(), maxBytes, read -> read, result -> {
+                isReading = false;
+                nextReadNanos = result.isEmpty() ? state.runtime.getNanoTime() + READ_RETRY_NANOS : 0;
+                loadedEntries = readStream == stream ? result.orElse(List.of()) : List.of();
+            });
+        }
+        return entries;
+    }
+
+    private void sendAppend(long round, List<LogEntry> entries) {
+        sentRound = round;
+        sentCommitIndex = state.getCommitIndex();
+        long previousTerm = log.findTerm(sentIndex);
+        state.send(
+                link,
+                new Append(
+                        state.getTerm(),
+                        stream,
+                        round,
+                        sentIndex,
+                        previousTerm,
+                        sentCommitIndex,
+                        log.getLastIndex(),
+                        entries));
+    }
+}

@@ -1,0 +1,286 @@
+package com.hexmoor.server.raft;
+
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft log, as segments whose boundaries the leader chooses, so that a segment has the same bytes on every node.
+ * Committed segments may be missing anywhere before the last one. Entries that are not yet both applied and durable are
+ * always in memory, and recent ones up to a budget.
+ */
+public final class SegmentLog {
+    public static final long NO_INDEX = -1;
+    static final long UNKNOWN_TERM = -1;
+
+    /** A whole segment fits in one repair message. */
+    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+
+    private static final int MIN_SEGMENT_BYTES = 256;
+
+    private final NodeRuntime runtime;
+    private final int segmentBytes;
+    private final long maxCachedBytes;
+    private final long recoveredCommitIndex;
+    private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+    private final ArrayDeque<LogEntry> cachedEntries = new ArrayDeque<>();
+    private final LogWriter writer;
+    private long cachedBytes;
+
+    /** Recovers the log from the node's disk, blocking. */
+    public SegmentLog(NodeRuntime runtime) {
+        this.runtime = runtime;
+        Settings settings = runtime.getCluster().settings();
+        long requestedBytes = settings.getLong("log_segment_bytes", runtime.getMemoryBytes() / 16);
+        segmentBytes = Math.clamp(requestedBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        maxCachedBytes = settings.getLong("log_cache_bytes", Math.min(runtime.getMemoryBytes() / 16, 64 << 20));
+        var files = new LogFiles(runtime.getDisk(), runtime.getCluster().clusterId());
+        long term = files.recoverTerm();
+        var recovery = new LogRecovery(runtime, files);
+        recovery.getSegments().forEach(segment -> segments.put(segment.getFirstIndex(), segment));
+        recovery.readTail().forEach(this::cacheEntry);
+        recoveredCommitIndex = recovery.getCommitIndex();
+        writer = new LogWriter(runtime, files, segmentBytes, getLastIndex(), Math.max(term, getLastTerm()));
+    }
+
+    /** Returns the size at which a leader should end a segment. */
+    public int getSegmentBytes() {
+        return segmentBytes;
+    }
+
+    /** Returns a live view of the segments by first index. */
+    public NavigableMap<Long, Segment> getSegments() {
+        return Collections.unmodifiableNavigableMap(segments);
+    }
+
+    public @Nullable Segment findLastSegment() {
+        return segments.isEmpty() ? null : segments.lastEntry().getValue();
+    }
+
+    public long getLastIndex() {
+        Segment last = findLastSegment();
+        return last == null ? 0 : last.getLastIndex();
+    }
+
+    public DiskSpace getDiskSpace() {
+        return writer.getDiskSpace();
+    }
+
+    public long getUnwrittenBytes() {
+        return writer.getUnwrittenBytes();
+    }
+
+    /** Returns the first retained index whose position exceeds position, or {@link #NO_INDEX}. */
+    public long findIndexAfter(long position) {
+        long index = NO_INDEX;
+        for (Segment segment : segments.descendingMap().values()) {
+            if (segment.getEndPosition() <= position) {
+                break;
+            }
+            index = segment.findIndexAfter(position);
+        }
+        return index;
+    }
+
+    /** Returns an entry that is not yet applied. */
+    public LogEntry getUnappliedEntry(long index) {
+        return Objects.requireNonNull(getSegment(index).findCachedEntry(index), () -> "index=" + index + " is evicted");
+    }
+
+    /** Returns entries of one segment from fromIndex, at least one, or none if fromIndex is not in memory. */
+    public List<LogEntry> readCached(long fromIndex, long throughIndex, int maxBytes) {
+        Segment segment = getSegment(fromIndex);
+        if (segment.findCachedEntry(fromIndex) == null) {
+            return List.of();
+        }
+        var entries = new ArrayList<LogEntry>();
+        long lastIndex = segment.findReadEnd(fromIndex, throughIndex, maxBytes);
+        for (long index = fromIndex; index <= lastIndex; index++) {
+            entries.add(Objects.requireNonNull(segment.findCachedEntry(index)));
+        }
+        return entries;
+    }
+
+    /**
+     * Reads like {@link #readCached}, from the disk if needed, and runs transform on queue. throughIndex must be
+     * committed. The result is empty if the segment is damaged or was dropped meanwhile.
+     */
+    public <T> void read(
+            BackgroundQueue queue,
+            long fromIndex,
+            long throughIndex,
+            int maxBytes,
+            Function<List<LogEntry>, T> transform,
+            Consumer<Optional<T>> onRead) {
+        List<LogEntry> cached = readCached(fromIndex, throughIndex, maxBytes);
+        if (!cached.isEmpty()) {
+            queue.compute(() -> Optional.of(transform.apply(cached)), onRead);
+            return;
+        }
+        Segment segment = getSegment(fromIndex);
+        long lastIndex = segment.findReadEnd(fromIndex, Math.min(throughIndex, writer.getDurableIndex()), maxBytes);
+        int fileOffset = segment.getOffset(fromIndex);
+        int byteCount = segment.getOffset(lastIndex + 1) - fileOffset;
+        int lastChecksum = segment.getChecksum(lastIndex);
+        segment.retain();
+        queue.<Optional<T>>compute(
+                () -> {
+                    var bytes = new byte[byteCount];
+                    int readCount = segment.getFile().read(fileOffset, bytes, 0, byteCount);
+                    List<LogEntry> entries = LogEntry.parseRun(bytes, 0, readCount);
+                    boolean isIntact = entries.size() == lastIndex - fromIndex + 1
+                            && entries.getLast().getChecksum() == lastChecksum;
+                    return isIntact ? Optional.of(transform.apply(entries)) : Optional.empty();
+                },
+                result -> {
+                    segment.release();
+                    if (result.isEmpty() && isRetained(segment) && !segment.isDamaged) {
+                        segment.isDamaged = true;
+                        runtime.log(Level.WARNING, "log_segment_damaged", "first_index", segment.getFirstIndex());
+                    }
+                    onRead.accept(result);
+                });
+    }
+
+    /** Removes a segment whose first index is below {@link Raft#getDropLimitIndex()}, and recycles its file. */
+    public void dropSegment(Segment segment) {
+        segments.remove(segment.getFirstIndex());
+        writer.recycleSegment(segment);
+    }
+
+    LogWriter getWriter() {
+        return writer;
+    }
+
+    long getRecoveredCommitIndex() {
+        return recoveredCommitIndex;
+    }
+
+    /** Returns the index after which the recovered entries in memory start. */
+    long getReplayStartIndex() {
+        return cachedEntries.isEmpty() ? 0 : cachedEntries.getFirst().getIndex() - 1;
+    }
+
+    long getLastTerm() {
+        return findTerm(getLastIndex());
+    }
+
+    int getLastChecksum() {
+        Segment last = findLastSegment();
+        return last == null ? 0 : last.getChecksum(last.getLastIndex());
+    }
+
+    /** Returns the term at index, or UNKNOWN_TERM if index is not retained. */
+    long findTerm(long index) {
+        Segment segment = findSegment(index);
+        if (segment == null) {
+            return index == 0 ? 0 : UNKNOWN_TERM;
+        }
+        return segment.getTerm(index);
+    }
+
+    boolean hasChecksum(long index, int checksum) {
+        Segment segment = findSegment(index);
+        return segment != null && segment.getChecksum(index) == checksum;
+    }
+
+    /** Returns the first retained index at or after index, which must not exceed the last index. */
+    long skipGap(long index) {
+        return findSegment(index) != null ? index : Objects.requireNonNull(segments.higherKey(index));
+    }
+
+    /** Appends the next entry, or a committed SEGMENT_START after a gap, which replaces an incomplete last segment. */
+    void append(LogEntry entry) {
+        Segment segment = findLastSegment();
+        boolean isStart = entry.getType() == LogEntry.SEGMENT_START;
+        boolean isOpen = segment != null && !segment.isSealed();
+        boolean isValid = entry.getIndex() == getLastIndex() + 1
+                ? entry.getPreviousChecksum() == getLastChecksum() && isStart != isOpen
+                : isStart && entry.getIndex() > getLastIndex();
+        if (!isValid) {
+            throw new IllegalStateException("entry index=%d type=%d does not follow lastIndex=%d of the local log"
+                    .formatted(entry.getIndex(), entry.getType(), getLastIndex()));
+        }
+        if (segment == null || isStart) {
+            if (segment != null && isOpen) {
+                truncateAfter(segment.getFirstIndex() - 1);
+            }
+            segment = new Segment(entry);
+            segments.put(entry.getIndex(), segment);
+            writer.createSegment(segment);
+        }
+        writer.append(segment, segment.getByteCount(), entry);
+        segment.add(entry);
+        cacheEntry(entry);
+    }
+
+    void truncateAfter(long index) {
+        while (!cachedEntries.isEmpty() && cachedEntries.getLast().getIndex() > index) {
+            cachedBytes -= cachedEntries.removeLast().length;
+        }
+        while (!segments.isEmpty() && segments.lastKey() > index) {
+            writer.deleteSegment(segments.pollLastEntry().getValue());
+        }
+        if (!segments.isEmpty()) {
+            segments.lastEntry().getValue().truncateAfter(index);
+        }
+        writer.truncateAfter(index);
+    }
+
+    /** Evicts entries through appliedIndex while the cache exceeds its budget. */
+    void evictEntries(long appliedIndex) {
+        long limitIndex = Math.min(appliedIndex, writer.getDurableIndex());
+        while (cachedBytes > maxCachedBytes && cachedEntries.getFirst().getIndex() <= limitIndex) {
+            LogEntry entry = cachedEntries.removeFirst();
+            cachedBytes -= entry.length;
+            Segment segment = findSegment(entry.getIndex());
+            if (segment != null) {
+                segment.setCachedEntry(entry.getIndex(), null);
+            }
+        }
+    }
+
+    /** Returns whether no retained segment overlaps segment, and a later one exists. */
+    boolean fitsInGap(Segment segment) {
+        Map.Entry<Long, Segment> previous = segments.floorEntry(segment.getLastIndex());
+        return segments.higherKey(segment.getLastIndex()) != null
+                && (previous == null || previous.getValue().getLastIndex() < segment.getFirstIndex());
+    }
+
+    /** Adds a complete, durable segment for which {@link #fitsInGap} holds. */
+    void insertSegment(Segment segment) {
+        segments.put(segment.getFirstIndex(), segment);
+    }
+
+    private boolean isRetained(Segment segment) {
+        return segment.equals(segments.get(segment.getFirstIndex()));
+    }
+
+    private void cacheEntry(LogEntry entry) {
+        getSegment(entry.getIndex()).setCachedEntry(entry.getIndex(), entry);
+        cachedEntries.add(entry);
+        cachedBytes += entry.length;
+    }
+
+    private Segment getSegment(long index) {
+        return Objects.requireNonNull(findSegment(index), () -> "index=" + index + " is not in the log");
+    }
+
+    private @Nullable Segment findSegment(long index) {
+        Map.Entry<Long, Segment> floor = segments.floorEntry(index);
+        return floor == null || floor.getValue().getLastIndex() < index ? null : floor.getValue();
+    }
+}

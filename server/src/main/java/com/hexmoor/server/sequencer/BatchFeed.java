@@ -1,0 +1,137 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.raft.Raft;
+import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.MessageType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Streams committed batches to subscribed relays, from memory or, for a lagging relay, from the disk. */
+final class BatchFeed {
+    private static final long NEWEST_BATCH = -1;
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+    private static final long MAX_QUEUED_BYTES = 8 << 20;
+    private static final long HEARTBEAT_INTERVAL_NANOS = 50_000_000;
+    private static final long BACKPRESSURE_RETRY_NANOS = 2_000_000;
+
+    private static final class Subscription {
+        final Link link;
+        long sentPosition;
+        long nextHeartbeatNanos;
+        boolean isReading;
+        boolean isEnded;
+
+        Subscription(Link link, long afterPosition) {
+            this.link = link;
+            sentPosition = afterPosition;
+        }
+    }
+
+    private final Raft raft;
+    private final SegmentLog log;
+    private final SequencerState committedState;
+    private final BackgroundQueue readQueue;
+    private final Map<Link, Subscription> subscriptions = new LinkedHashMap<>();
+    private final ByteWriter out = new ByteWriter();
+
+    BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+        this.raft = raft;
+        this.log = log;
+        this.committedState = committedState;
+        readQueue = runtime.createBackgroundQueue("batch-read");
+    }
+
+    /** Starts a subscription, replacing any earlier one on link. */
+    void subscribe(Link link, long afterPosition) {
+        subscriptions.put(link, new Subscription(link, afterPosition));
+    }
+
+    void onClosed(Link link) {
+        subscriptions.remove(link);
+    }
+
+    /** Sends what is due, and returns the time at which to call again at the latest. */
+    long sendOutput(long nowNanos) {
+        long deadlineNanos = Long.MAX_VALUE;
+        for (Subscription subscription : subscriptions.values()) {
+            deadlineNanos = Math.min(deadlineNanos, serveSubscription(subscription, nowNanos));
+        }
+        return deadlineNanos;
+    }
+
+    private long serveSubscription(Subscription subscription, long nowNanos) {
+        while (hasUnsentBatches(subscription) && !subscription.isReading) {
+            if (subscription.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+                return nowNanos + BACKPRESSURE_RETRY_NANOS;
+            }
+            subscription.nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
+            sendNextBatches(subscription);
+        }
+        if (nowNanos >= subscription.nextHeartbeatNanos) {
+            subscription.nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
+            // Silence tells the relay to move to a sequencer that is current.
+            if (raft.isCurrent() && !subscription.isEnded) {
+                subscription.link.send(startMessage());
+            }
+        }
+        return subscription.nextHeartbeatNanos;
+    }
+
+    private boolean hasUnsentBatches(Subscription subscription) {
+        return !subscription.isEnded
+                && committedState.getPosition() > Math.max(0, subscription.sentPosition)
+                && (subscription.sentPosition != NEWEST_BATCH || raft.isCurrent());
+    }
+
+    private void sendNextBatches(Subscription subscription) {
+        long index = log.findIndexAfter(
+                subscription.sentPosition == NEWEST_BATCH ? committedState.getPosition() - 1 : subscription.sentPosition);
+        List<LogEntry> cached = log.readCached(index, raft.getCommitIndex(), MAX_MESSAGE_BYTES);
+        if (!cached.isEmpty()) {
+            sendEntries(subscription, cached);
+            return;
+        }
+        subscription.isReading = true;
+        log.read(readQueue, index, raft.getCommitIndex(), MAX_MESSAGE_BYTES, entries -> entries, result -> {
+            subscription.isReading = false;
+            if (subscription.equals(subscriptions.get(subscription.link))) {
+                sendEntries(subscription, result.orElse(List.of()));
+            }
+        });
+    }
+
+    private void sendEntries(Subscription subscription, List<LogEntry> entries) {
+        if (entries.isEmpty() || !continuesAfter(entries.getFirst(), subscription.sentPosition)) {
+            subscription.isEnded = true;
+            subscription.link.send(out.clear().writeByte(MessageType.BATCHES_UNAVAILABLE));
+            return;
+        }
+        startMessage();
+        for (LogEntry entry : entries) {
+            if (entry.getType() == SequencerState.BATCH_ENTRY) {
+                ByteReader payload = entry.readPayload();
+                payload.skip(BatchEntry.decode(entry).batchOffset() - payload.getOffset());
+                out.writeBytes(payload.getArray(), payload.getOffset(), payload.getRemaining());
+            }
+        }
+        subscription.link.send(out);
+        subscription.sentPosition = entries.getLast().getPosition();
+    }
+
+    private static boolean continuesAfter(LogEntry entry, long position) {
+        return entry.getType() == SequencerState.BATCH_ENTRY
+                && (position == NEWEST_BATCH
+                        || BatchEntry.decode(entry).batch().start().position() == position);
+    }
+
+    private ByteWriter startMessage() {
+        return out.clear().writeByte(MessageType.BATCHES).writeVarint(committedState.getPosition());
+    }
+}

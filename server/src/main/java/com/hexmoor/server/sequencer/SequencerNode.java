@@ -1,0 +1,146 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.raft.DiskSpace;
+import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.raft.Raft;
+import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sequencer role: orders the gateways' chunks through Raft, and serves the committed log to relays and replicas. */
+public final class SequencerNode implements Node {
+    private static final long TRANSFER_RETRY_NANOS = 5_000_000_000L;
+    private static final long SHUTDOWN_TIMEOUT_NANOS = 500_000_000;
+
+    private final NodeRuntime runtime;
+    private final SequencerState committedState = new SequencerState();
+    private final SegmentLog log;
+    private final Raft raft;
+    private final GatewayService gateways;
+    private final BatchFeed batchFeed;
+    private final SliceService slices;
+    private final LogRetention retention;
+    private final long maxUnwrittenBytes;
+    private @Nullable Proposer proposer;
+    private long nextTransferNanos;
+    private boolean isStopping;
+    private long stopDeadlineNanos;
+    private @Nullable Runnable onStopped;
+
+    public SequencerNode(NodeRuntime runtime) {
+        this.runtime = runtime;
+        maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 4);
+        log = new SegmentLog(runtime);
+        raft = new Raft(runtime, log, this::applyEntry);
+        gateways = new GatewayService(raft, committedState);
+        batchFeed = new BatchFeed(runtime, raft, log, committedState);
+        slices = new SliceService(runtime, raft, log, committedState);
+        retention = new LogRetention(runtime, raft, log);
+        runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        int type = message.readByte();
+        if (type <= Raft.LAST_MESSAGE_TYPE) {
+            raft.onMessage(link, type, message);
+            updateProposer();
+        } else if (type <= MessageType.LAST_SEQUENCER_TYPE) {
+            gateways.onMessage(link, type, message);
+        } else {
+            switch (type) {
+                case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message.readVarint());
+                case MessageType.FETCH_SLICE ->
+                    slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
+                case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link.getPeer(), message);
+                default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
+            }
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        raft.onClosed(link);
+        gateways.onClosed(link);
+        batchFeed.onClosed(link);
+    }
+
+    @Override
+    public long doWork(long nowNanos) {
+        raft.updateState();
+        updateProposer();
+        long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
+        retention.checkSegments(nowNanos);
+        deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
+        gateways.sendOutput(nowNanos);
+        slices.startScans();
+        // The successor may need this node's vote, so it stays until that election has ended.
+        if (onStopped != null && (nowNanos >= stopDeadlineNanos || (!raft.isLeader() && raft.isCurrent()))) {
+            Runnable callback = onStopped;
+            onStopped = null;
+            callback.run();
+        }
+        return deadlineNanos;
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        var problems = new ArrayList<String>();
+        raft.addProblems(problems);
+        retention.addProblems(problems);
+        boolean isReady = raft.isTrusted() && raft.isCurrent() && (!raft.isLeader() || raft.hasHealthyQuorum());
+        return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems);
+    }
+
+    @Override
+    public void shutDown(Runnable onStopped) {
+        isStopping = true;
+        if (!raft.hasHealthyQuorum()) {
+            onStopped.run();
+            return;
+        }
+        this.onStopped = onStopped;
+        stopDeadlineNanos = runtime.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS;
+        raft.transferLeadership();
+    }
+
+    private void applyEntry(LogEntry entry) {
+        // Recovery applies entries before any gateway is served.
+        committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
+    }
+
+    private void updateProposer() {
+        if (proposer != null && (!raft.isLeader() || proposer.getTerm() != raft.getTerm())) {
+            proposer = null;
+            gateways.setAdmitting(false);
+            gateways.setProposer(null);
+        }
+        if (proposer == null && raft.isLeader()) {
+            proposer = new Proposer(runtime, raft, log, committedState);
+            gateways.setProposer(proposer);
+        }
+    }
+
+    private long appendBatches(Proposer currentProposer, long nowNanos) {
+        boolean hasSpace = log.getDiskSpace() == DiskSpace.SUFFICIENT;
+        boolean isDiskBehind = log.getUnwrittenBytes() > maxUnwrittenBytes;
+        // Followers that have committed what this disk has not written, or that have space, would lead better.
+        boolean isOutpaced = isDiskBehind && raft.getCommitIndex() == log.getLastIndex();
+        if ((!hasSpace || isOutpaced) && raft.hasHealthyQuorum() && nowNanos >= nextTransferNanos) {
+            nextTransferNanos = nowNanos + TRANSFER_RETRY_NANOS;
+            raft.transferLeadership();
+        }
+        gateways.setAdmitting(hasSpace && raft.hasHealthyQuorum() && !isStopping);
+        return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
+    }
+}

@@ -1,0 +1,107 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.sequencer.SessionTable.Placement;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
+
+/** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
+final class SequencerState {
+    static final int NO_OP_ENTRY = 3;
+    static final int BATCH_ENTRY = 4;
+    static final int TOKEN_ENTRY = 5;
+
+    /** Receives the placement of each chunk of an applied batch. */
+    @FunctionalInterface
+    interface PlacementListener {
+        void onPlacement(long session, Placement placement);
+    }
+
+    private LogSummary summary = new LogSummary();
+    private long timeMillis;
+    private SessionTable sessions = new SessionTable();
+    private TokenTable tokens = TokenTable.EMPTY;
+    private long lastIndex;
+
+    LogSummary getSummary() {
+        return summary;
+    }
+
+    LogCursor getCursor() {
+        return summary.getCursor();
+    }
+
+    long getPosition() {
+        return getCursor().position();
+    }
+
+    long getTimeMillis() {
+        return timeMillis;
+    }
+
+    SessionTable getSessions() {
+        return sessions;
+    }
+
+    TokenTable getTokens() {
+        return tokens;
+    }
+
+    void applyEntry(LogEntry entry, PlacementListener listener) {
+        switch (entry.getType()) {
+            case LogEntry.SEGMENT_START -> {
+                if (entry.getIndex() != lastIndex + 1) {
+                    restoreSnapshot(entry.readPayload());
+                }
+            }
+            case LogEntry.SEGMENT_END, NO_OP_ENTRY -> {}
+            case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
+            case TOKEN_ENTRY -> tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
+            default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
+        }
+        lastIndex = entry.getIndex();
+    }
+
+    /** Writes a snapshot, which begins with the {@link LogSummary}. */
+    ByteWriter encodeSnapshot(ByteWriter out) {
+        summary.encode(out);
+        sessions.encode(out.writeVarint(timeMillis));
+        tokens.encode(out);
+        return out;
+    }
+
+    SequencerState createCopy() {
+        var copy = new SequencerState();
+        copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
+        copy.lastIndex = lastIndex;
+        return copy;
+    }
+
+    private void restoreSnapshot(ByteReader in) {
+        summary = LogSummary.decode(in);
+        timeMillis = in.readVarint();
+        sessions = SessionTable.decode(in);
+        tokens = TokenTable.decode(in);
+    }
+
+    private void applyBatch(BatchEntry entry, PlacementListener listener) {
+        Batch batch = entry.batch();
+        if (!batch.start().equals(getCursor())) {
+            throw new IllegalStateException("batch has start=" + batch.start() + ", but the log ends at " + getCursor());
+        }
+        long firstPosition = batch.start().position() + 1;
+        for (int index = 0; index < batch.chunks().size(); index++) {
+            Batch.Chunk chunk = batch.chunks().get(index);
+            var placement = new Placement(chunk.sequenceNumber(), firstPosition, batch.timeMillis());
+            sessions.addPlacement(
+                    chunk.session(), placement, entry.firstUnplacedNumbers().get(index));
+            listener.onPlacement(chunk.session(), placement);
+            firstPosition += chunk.operationCount();
+        }
+        summary.addBatch(batch.end(), entry.ledgers());
+        timeMillis = batch.timeMillis();
+    }
+}

@@ -1,0 +1,161 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.raft.Raft;
+import com.hexmoor.server.raft.Segment;
+import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Slice;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Answers FETCH_SLICE, one request at a time, reading and slicing the log off the node thread. */
+final class SliceService {
+    private static final int READ_STEP_BYTES = 1 << 20;
+    private static final int MAX_SCANNED_STEPS = 32;
+    private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+    private record Requester(int peer, int ledger) {}
+
+    /** One request in progress. The background queue changes it only while the node thread waits for that step. */
+    private static final class Scan {
+        final Link link;
+        final int ledger;
+        final Slice slice;
+        LogCursor end;
+        int stepCount;
+
+        Scan(Link link, int ledger, LogCursor start) {
+            this.link = link;
+            this.ledger = ledger;
+            slice = new Slice(start);
+            end = start;
+        }
+
+        /** Returns whether the batches continue from the current end. */
+        boolean addEntries(List<LogEntry> entries) {
+            for (LogEntry entry : entries) {
+                if (entry.getType() == SequencerState.BATCH_ENTRY) {
+                    BatchEntry decoded = BatchEntry.decode(entry);
+                    if (!decoded.batch().start().equals(end)) {
+                        return false;
+                    }
+                    if (decoded.ledgers().get(ledger)) {
+                        slice.addBatch(decoded.batch(), ledger);
+                    }
+                    end = decoded.batch().end();
+                }
+            }
+            return true;
+        }
+    }
+
+    private final Raft raft;
+    private final SegmentLog log;
+    private final SequencerState committedState;
+    private final BackgroundQueue readQueue;
+    private final int maxSliceBytes;
+
+    /** A replica's repeated request replaces its waiting one. */
+    private final LinkedHashMap<Requester, Scan> waitingScans = new LinkedHashMap<>();
+
+    private boolean isScanning;
+
+    SliceService(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+        this.raft = raft;
+        this.log = log;
+        this.committedState = committedState;
+        readQueue = runtime.createBackgroundQueue("slice-read");
+        maxSliceBytes = runtime.getCluster().settings().getInt("slice_max_bytes", 1 << 20);
+    }
+
+    void onFetchSlice(Link link, int ledger, LogCursor cursor) {
+        waitingScans.put(new Requester(link.getPeer(), ledger), new Scan(link, ledger, cursor));
+    }
+
+    /** Starts waiting requests whose links have room, until one needs the background queue. */
+    void startScans() {
+        for (var scans = waitingScans.values().iterator(); !isScanning && scans.hasNext(); ) {
+            Scan scan = scans.next();
+            if (!scan.link.isOpen()) {
+                scans.remove();
+            } else if (scan.link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+                scans.remove();
+                startScan(scan);
+            }
+        }
+    }
+
+    private void startScan(Scan scan) {
+        LogCursor committed = committedState.getCursor();
+        if (scan.end.position() < committed.position()) {
+            continueScan(scan);
+        } else {
+            boolean isContradicted = scan.end.position() == committed.position() && !scan.end.equals(committed);
+            sendReply(scan, isContradicted ? Slice.STATUS_CONTRADICTED : Slice.STATUS_NOT_REACHED);
+        }
+    }
+
+    private void continueScan(Scan scan) {
+        // The first step always reads a retained batch, which checks the replica's cursor against the log.
+        if (scan.stepCount > 0 || log.getSegments().containsKey(log.findIndexAfter(scan.end.position()))) {
+            skipOtherLedgers(scan);
+        }
+        long index = log.findIndexAfter(scan.end.position());
+        boolean isAtGap = log.getSegments().containsKey(index);
+        if (isAtGap
+                || scan.end.position() == committedState.getPosition()
+                || scan.slice.getByteCount() >= maxSliceBytes
+                || scan.stepCount++ == MAX_SCANNED_STEPS) {
+            finishScan(scan, Slice.STATUS_TRUNCATED);
+            return;
+        }
+        isScanning = true;
+        log.read(readQueue, index, raft.getCommitIndex(), READ_STEP_BYTES, scan::addEntries, isContinuous -> {
+            isScanning = false;
+            if (isContinuous.isEmpty()) {
+                finishScan(scan, Slice.STATUS_NOT_REACHED);
+            } else if (isContinuous.get()) {
+                continueScan(scan);
+            } else {
+                sendReply(scan, Slice.STATUS_CONTRADICTED);
+            }
+        });
+    }
+
+    /** Advances the scan over the segments, retained or dropped, that hold no further record of its ledger. */
+    private void skipOtherLedgers(Scan scan) {
+        long position = scan.end.position();
+        if (committedState.getSummary().getLastPosition(scan.ledger) <= position) {
+            scan.end = committedState.getCursor();
+            return;
+        }
+        for (Segment segment : log.getSegments().values()) {
+            if (segment.getStartPosition() > position) {
+                LogSummary summary = LogSummary.readAtStart(segment);
+                if (summary.getLastPosition(scan.ledger) > position) {
+                    return;
+                }
+                scan.end = summary.getCursor();
+            }
+        }
+    }
+
+    private void finishScan(Scan scan, int statusWithoutProgress) {
+        sendReply(scan, scan.end.equals(scan.slice.getStart()) ? statusWithoutProgress : Slice.STATUS_OK);
+    }
+
+    private static void sendReply(Scan scan, int status) {
+        var out = new ByteWriter(scan.slice.getByteCount() + 64);
+        out.writeByte(MessageType.SLICE).writeVarint(scan.ledger).writeByte(status);
+        if (status == Slice.STATUS_OK) {
+            scan.slice.drainTo(scan.end, out);
+        }
+        scan.link.send(out);
+    }
+}
