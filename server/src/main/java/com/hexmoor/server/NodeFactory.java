@@ -5,6 +5,7 @@ import com.hexmoor.server.ledger.LedgerNode;
 import com.hexmoor.server.relay.RelayNode;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.SequencerNode;
 
 /** Creates the logic of a node, for production and for the simulator. */
 public final class NodeFactory {
@@ -12,7 +13,7 @@ public final class NodeFactory {
 
     public static Node createNode(NodeRuntime runtime) {
         return switch (runtime.getSelf().role()) {
-            case SEQUENCER -> failUnregistered("SequencerNode");
+            case SEQUENCER -> new SequencerNode(runtime);
 
             case RELAY -> new RelayNode(runtime);
 

@@ -118,6 +118,7 @@ final class Follower {
         boolean isTrusted = restartRule.isTrusted();
         state.send(
                 link,
-                new AppendReply(state.getTerm(), repliedStream, round, isAccepted, index, isTrusted, log.getDiskSpace()));
+                new AppendReply(
+                        state.getTerm(), repliedStream, round, isAccepted, index, isTrusted, log.getDiskSpace()));
     }
 }

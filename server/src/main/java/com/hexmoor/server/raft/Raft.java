@@ -200,7 +200,8 @@ public final class Raft {
             problems.add("The disk has less free space than log_minimum_free_bytes.");
         }
         for (IndexRange damaged : repair.findDamagedSegments()) {
-            problems.add("The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
+            problems.add(
+                    "The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
         }
     }
 
@@ -216,7 +217,7 @@ public final class Raft {
                 election.onVoteRequest(link, request, leader != null || (follower != null && follower.hasLiveLeader()));
             case VoteReply reply -> election.onVoteReply(link.getPeer(), reply);
             case Append append when isCurrentTerm -> onAppend(link, append);
-            case Append _ -> state.send(link, new AppendReply(getTerm(), 0, 0, false, 0, false, log.getDiskSpace()));
+            case Append _ -> state.send(link, new TermReply(getTerm()));
             case AppendReply reply -> {
                 if (leader != null && isCurrentTerm) {
                     leader.onAppendReply(link, reply);
@@ -269,7 +270,8 @@ public final class Raft {
         LogWriter writer = log.getWriter();
         runtime.registerMetric("hexmoor_raft_term", "The current term.", this::getTerm);
         runtime.registerMetric("hexmoor_raft_leader", "1 on the leader.", () -> isLeader() ? 1 : 0);
-        runtime.registerMetric("hexmoor_raft_trusted", "1 once caught up since the restart.", () -> isTrusted() ? 1 : 0);
+        runtime.registerMetric(
+                "hexmoor_raft_trusted", "1 once caught up since the restart.", () -> isTrusted() ? 1 : 0);
         runtime.registerMetric("hexmoor_raft_commit_index", "The last committed entry.", this::getCommitIndex);
         runtime.registerMetric("hexmoor_raft_last_index", "The last appended entry.", log::getLastIndex);
         runtime.registerMetric(

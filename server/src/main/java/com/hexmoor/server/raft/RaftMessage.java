@@ -72,6 +72,7 @@ sealed interface RaftMessage {
         }
     }
 
+    /** Answers a TermQuery, or an Append of an earlier term. */
     record TermReply(long term) implements RaftMessage {
         @Override
         public void encode(ByteWriter out) {

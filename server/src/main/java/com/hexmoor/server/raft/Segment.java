@@ -126,7 +126,8 @@ public final class Segment {
         return commitIndexAtStart;
     }
 
-    @Nullable LogEntry findCachedEntry(long index) {
+    @Nullable
+    LogEntry findCachedEntry(long index) {
         return cachedEntries.get(getSlot(index));
     }
 

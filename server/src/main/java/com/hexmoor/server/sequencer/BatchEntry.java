@@ -44,7 +44,12 @@ record BatchEntry(BitSet ledgers, List<Long> firstUnplacedNumbers, Batch batch, 
         ByteWriter out = LogEntry.createBuffer(byteCount + ledgers.length() / Byte.SIZE);
         out.writeSizedBytes(ledgers.toByteArray()).writeVarint(chunks.size());
         chunks.forEach(submitted -> out.writeVarint(submitted.firstUnplaced()));
-        new Batch(start, end, timeMillis, chunks.stream().map(SubmittedChunk::chunk).toList()).encode(out);
+        new Batch(
+                        start,
+                        end,
+                        timeMillis,
+                        chunks.stream().map(SubmittedChunk::chunk).toList())
+                .encode(out);
         return out;
     }
 

@@ -92,7 +92,9 @@ final class BatchFeed {
 
     private void sendNextBatches(Subscription subscription) {
         long index = log.findIndexAfter(
-                subscription.sentPosition == NEWEST_BATCH ? committedState.getPosition() - 1 : subscription.sentPosition);
+                subscription.sentPosition == NEWEST_BATCH
+                        ? committedState.getPosition() - 1
+                        : subscription.sentPosition);
         List<LogEntry> cached = log.readCached(index, raft.getCommitIndex(), MAX_MESSAGE_BYTES);
         if (!cached.isEmpty()) {
             sendEntries(subscription, cached);

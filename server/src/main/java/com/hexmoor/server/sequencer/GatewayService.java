@@ -23,7 +23,8 @@ final class GatewayService {
         final ArrayDeque<PendingRequest> reads = new ArrayDeque<>();
         final ArrayDeque<PendingRequest> commands = new ArrayDeque<>();
 
-        @Nullable TokenTable sentTokens;
+        @Nullable
+        TokenTable sentTokens;
 
         long nextHeartbeatNanos;
 
@@ -113,7 +114,8 @@ final class GatewayService {
                 sendLeaderState(gateway);
             }
             if (!gateway.placements.isEmpty()) {
-                gateway.link.send(out.clear().writeByte(GatewayProtocol.PLACEMENTS).writeBytes(gateway.placements));
+                gateway.link.send(
+                        out.clear().writeByte(GatewayProtocol.PLACEMENTS).writeBytes(gateway.placements));
                 gateway.placements.clear();
             }
             // Until then the table could lack a revocation that an earlier leader committed.

@@ -103,8 +103,9 @@ final class LogRetention {
                     + ", which lags by more than log_lagging_bytes and must copy from a sibling.");
         }
         if (!neededGaps.isEmpty()) {
-            problems.add("The log lacks entries before index " + neededGaps.getLast().toIndex()
-                    + " that a majority of some ledger's replicas has not reported durable; asking the peers.");
+            problems.add(
+                    "The log lacks entries before index " + neededGaps.getLast().toIndex()
+                            + " that a majority of some ledger's replicas has not reported durable; asking the peers.");
         }
     }
 

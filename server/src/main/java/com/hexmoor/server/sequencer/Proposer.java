@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
@@ -53,7 +54,7 @@ final class Proposer {
         appendEntry(SequencerState.NO_OP_ENTRY, state.getPosition(), LogEntry.createBuffer(0));
         String adminHash = runtime.getCluster().adminTokenHash();
         if (state.getTokens().findByHash(adminHash) == null) {
-            appendTokenCommand(new TokenCommand.Create(adminHash, "admin", Token.Role.ADMIN, Scope.UNRESTRICTED));
+            appendTokenCommand(new TokenCommand.Create(adminHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED));
         }
         createMissingLedgers();
     }

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -173,7 +174,7 @@ public final class SequencerClient {
     }
 
     /** Creates a token, retrying across failovers. onCommitted runs once {@link #getTokenTable()} has it. */
-    public void createToken(String hash, String principal, Token.Role role, Scope scope, Consumer<Token> onCommitted) {
+    public void createToken(String hash, String principal, TokenRole role, Scope scope, Consumer<Token> onCommitted) {
         var command = new TokenCommand.Create(hash, principal, role, scope);
         commands.put(
                 ++lastCommandId,
@@ -289,7 +290,8 @@ public final class SequencerClient {
             Batch.Chunk chunk = chunksInFlight.getLast().chunk;
             bytesInFlight += chunk.length();
             lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
-            new SubmittedChunk(chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
+            new SubmittedChunk(
+                            chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
                     .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
             link.send(out);
         }

@@ -59,7 +59,8 @@ final class SequencerState {
             }
             case LogEntry.SEGMENT_END, NO_OP_ENTRY -> {}
             case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
-            case TOKEN_ENTRY -> tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
+            case TOKEN_ENTRY ->
+                tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
             default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
         }
         lastIndex = entry.getIndex();
@@ -90,7 +91,8 @@ final class SequencerState {
     private void applyBatch(BatchEntry entry, PlacementListener listener) {
         Batch batch = entry.batch();
         if (!batch.start().equals(getCursor())) {
-            throw new IllegalStateException("batch has start=" + batch.start() + ", but the log ends at " + getCursor());
+            throw new IllegalStateException(
+                    "batch has start=" + batch.start() + ", but the log ends at " + getCursor());
         }
         long firstPosition = batch.start().position() + 1;
         for (int index = 0; index < batch.chunks().size(); index++) {

@@ -29,7 +29,8 @@ final class SessionTable {
         return placements == null ? 0 : placements.getLast().sequenceNumber;
     }
 
-    @Nullable Placement findPlacement(long session, long sequenceNumber) {
+    @Nullable
+    Placement findPlacement(long session, long sequenceNumber) {
         if (sequenceNumber > getLastSequenceNumber(session)) {
             return null;
         }

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.TokenRole;
 
 /**
  * An access token without its secret.
@@ -11,14 +12,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
  * @param principalNumber the number that stands for principal in records
  */
 public record Token(
-        long id, String hash, String principal, long principalNumber, Role role, Scope scope, boolean revoked) {
-    /** What a token may do; each role includes the ones before it. */
-    public enum Role {
-        READ,
-        TRANSFER,
-        ADMIN
-    }
-
+        long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {
     void encode(ByteWriter out) {
         out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
         out.writeString(role.name());
@@ -32,7 +26,7 @@ public record Token(
                 in.readString(),
                 in.readString(),
                 in.readVarint(),
-                Role.valueOf(in.readString()),
+                TokenRole.valueOf(in.readString()),
                 Scope.decode(in),
                 in.readBoolean());
     }

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.TokenRole;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the token table. Commands are idempotent, so a gateway resends them after a failover. */
@@ -9,18 +10,19 @@ sealed interface TokenCommand {
     TokenTable applyTo(TokenTable table);
 
     /** Returns the token that this command names in table. */
-    @Nullable Token findToken(TokenTable table);
+    @Nullable
+    Token findToken(TokenTable table);
 
     void encode(ByteWriter out);
 
     static TokenCommand decode(ByteReader in) {
         boolean isCreation = in.readBoolean();
         return isCreation
-                ? new Create(in.readString(), in.readString(), Token.Role.valueOf(in.readString()), Scope.decode(in))
+                ? new Create(in.readString(), in.readString(), TokenRole.valueOf(in.readString()), Scope.decode(in))
                 : new Revoke(in.readVarint());
     }
 
-    record Create(String hash, String principal, Token.Role role, Scope scope) implements TokenCommand {
+    record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
         @Override
         public TokenTable applyTo(TokenTable table) {
             return table.addToken(hash, principal, role, scope);

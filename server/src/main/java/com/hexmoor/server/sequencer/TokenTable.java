@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.TokenRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,12 +61,13 @@ public final class TokenTable {
         return principalNames.indexOf(name);
     }
 
-    @Nullable Token findByHash(String hash) {
+    @Nullable
+    Token findByHash(String hash) {
         return tokensByHash.get(hash);
     }
 
     /** Returns the table with the new token, or this table if it already has hash. */
-    TokenTable addToken(String hash, String principal, Token.Role role, Scope scope) {
+    TokenTable addToken(String hash, String principal, TokenRole role, Scope scope) {
         if (tokensByHash.containsKey(hash)) {
             return this;
         }
@@ -86,7 +88,13 @@ public final class TokenTable {
         changed.set(
                 (int) id - 1,
                 new Token(
-                        id, token.hash(), token.principal(), token.principalNumber(), token.role(), token.scope(), true));
+                        id,
+                        token.hash(),
+                        token.principal(),
+                        token.principalNumber(),
+                        token.role(),
+                        token.scope(),
+                        true));
         return new TokenTable(changed);
     }
 
