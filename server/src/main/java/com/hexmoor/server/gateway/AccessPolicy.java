@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.sequencer.Token;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,7 @@ final class AccessPolicy {
 
     /** Checks a valid operation. */
     Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
-        Token.Role role = operation.type == Operation.TRANSFER ? Token.Role.TRANSFER : Token.Role.ADMIN;
+        TokenRole role = operation.type == Operation.TRANSFER ? TokenRole.TRANSFER : TokenRole.ADMIN;
         Reply.Failure refusal = checkRole(token, role);
         return refusal != null ? refusal : checkScope(token, operation);
     }
@@ -52,7 +53,7 @@ final class AccessPolicy {
             case Request.LookupTransfer lookup ->
                 lookup.principal().isEmpty() || lookup.principal().equals(token.principal())
                         ? null
-                        : checkRole(token, Token.Role.ADMIN);
+                        : checkRole(token, TokenRole.ADMIN);
             case Request.ReadStatement read -> checkAccount(token, read.ledger(), read.account());
             case Request.ListAccounts list ->
                 token.scope().allowsLedger(list.ledger())
@@ -60,7 +61,7 @@ final class AccessPolicy {
                         : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
             case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
             case Request.CreateToken _, Request.ListTokens _, Request.RevokeToken _ -> {
-                Reply.Failure refusal = checkRole(token, Token.Role.ADMIN);
+                Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
                 yield refusal != null ? refusal : checkUnscoped(token);
             }
         };
@@ -83,7 +84,7 @@ final class AccessPolicy {
                         "account " + ledgerCodes.get(ledger) + ":" + account + " is outside the token's scope");
     }
 
-    private static Reply.@Nullable Failure checkRole(Token token, Token.Role requiredRole) {
+    private static Reply.@Nullable Failure checkRole(Token token, TokenRole requiredRole) {
         if (token.role().compareTo(requiredRole) >= 0) {
             return null;
         }

@@ -3,7 +3,6 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.Scope;
@@ -30,27 +29,22 @@ final class TokenAdministration {
     }
 
     static Reply.TokenInfo describeToken(Token token) {
-        List<ScopeRange> scope = token.scope().ranges().stream()
-                .map(range -> new ScopeRange(range.ledger(), range.firstAccount(), range.lastAccount()))
-                .toList();
         return new Reply.TokenInfo(
                 Long.toString(token.id()),
                 token.principal(),
-                TokenRole.valueOf(token.role().name()),
-                scope);
+                token.role(),
+                token.scope().ranges());
     }
 
     void createToken(PendingCall call, Request.CreateToken request) {
         String secret = TokenSecrets.createSecret(runtime.getRandom());
-        var scope = new Scope(request.scope().stream()
-                .map(range -> new Scope.Range(range.ledger(), range.firstAccount(), range.lastAccount()))
-                .toList());
+        var scope = new Scope(request.scope());
         runWithCurrentTable(
                 call,
                 table -> sequencer.createToken(
                         TokenSecrets.hashSecret(secret),
                         request.principal(),
-                        Token.Role.valueOf(request.role().name()),
+                        request.role(),
                         scope,
                         token -> call.sendReply(new Reply.CreatedToken(describeToken(token), secret))));
     }
@@ -82,7 +76,7 @@ final class TokenAdministration {
     private static boolean isLastAdministrator(Token candidate, TokenTable table) {
         return table.getTokens().stream()
                 .filter(token -> !token.revoked()
-                        && token.role() == Token.Role.ADMIN
+                        && token.role() == TokenRole.ADMIN
                         && token.scope().isUnrestricted())
                 .toList()
                 .equals(List.of(candidate));
