@@ -9,6 +9,8 @@ package com.hexmoor.server.storage;
  */
 final class AccountSegment {
     static final int RECORD_LONGS = 4;
+    /** The longs in a cache line. */
+    static final int LINE_LONGS = 8;
     /** The complement of the account number, so that 0 marks an empty slot. */
     static final int KEY = 0;
 
@@ -16,8 +18,12 @@ final class AccountSegment {
     static final int LIMIT = 2;
     static final int METADATA = 3;
 
-    /** The placement of a segment that uses the mixed hash; any other placement is the segment's depth. */
-    static final int MIXED_PLACEMENT = -1;
+    // A layout is (range of home offsets << 8 | MIXED_FLAG or 0 | depth), so a lookup finds the home slot from one long.
+    private static final int MIXED_FLAG = 64;
+    private static final int LENGTH_SHIFT = 8;
+
+    /** No home slot is among the last longs, so a prefetch may read past one without wrapping around. */
+    private static final int TAIL_LONGS = 3 * LINE_LONGS;
 
     private static final double MAX_LOAD = 0.85;
     private static final int MAX_MEAN_DISPLACEMENT = 4;
@@ -25,26 +31,27 @@ final class AccountSegment {
     /** The number of leading hash bits that all of this segment's accounts share. */
     final int depth;
 
-    final int placement;
+    final long layout;
     final long[] records;
     private int accountCount;
     private long totalDisplacement;
 
     AccountSegment(int depth, boolean isMixed, int slotCount) {
         this.depth = depth;
-        this.placement = isMixed ? MIXED_PLACEMENT : depth;
         this.records = new long[slotCount * RECORD_LONGS];
+        this.layout = (long) (records.length - TAIL_LONGS) << LENGTH_SHIFT | (isMixed ? MIXED_FLAG : 0) | depth;
     }
 
     static long computeFibonacciHash(long number) {
         return number * 0x9E3779B97F4A7C15L;
     }
 
-    static int getHomeOffset(long[] records, int placement, long number) {
-        long hash = placement == MIXED_PLACEMENT
+    static int getHomeOffset(long layout, long number) {
+        // A shift uses only the low 6 bits of its distance, which are the depth.
+        long hash = (layout & MIXED_FLAG) != 0
                 ? AccountTable.hashAccount(number)
-                : computeFibonacciHash(number) << placement;
-        return (int) (((hash >>> 32) * records.length) >>> 32) & -RECORD_LONGS;
+                : computeFibonacciHash(number) << layout;
+        return (int) Math.unsignedMultiplyHigh(hash, layout >>> LENGTH_SHIFT) & -RECORD_LONGS;
     }
 
     int getAccountCount() {
@@ -59,13 +66,17 @@ final class AccountSegment {
         return accountCount + 1 > getSlotCount() * MAX_LOAD;
     }
 
+    boolean hasLongProbes() {
+        return totalDisplacement > accountCount / 2;
+    }
+
     boolean isClustered() {
-        return placement != MIXED_PLACEMENT && totalDisplacement > MAX_MEAN_DISPLACEMENT * (accountCount + 16L);
+        return (layout & MIXED_FLAG) == 0 && totalDisplacement > MAX_MEAN_DISPLACEMENT * (accountCount + 16L);
     }
 
     /** Stores a record and returns its offset. */
     int add(long key, long balance, long overdraftLimit, long metadata) {
-        int offset = getHomeOffset(records, placement, ~key);
+        int offset = getHomeOffset(layout, ~key);
         while (records[offset] != 0) {
             if (records[offset] == key) {
                 throw new IllegalStateException("account number=" + ~key + " already exists");

@@ -3,6 +3,7 @@ package com.hexmoor.server.storage;
 import static com.hexmoor.server.storage.AccountSegment.BALANCE;
 import static com.hexmoor.server.storage.AccountSegment.KEY;
 import static com.hexmoor.server.storage.AccountSegment.LIMIT;
+import static com.hexmoor.server.storage.AccountSegment.LINE_LONGS;
 import static com.hexmoor.server.storage.AccountSegment.METADATA;
 import static com.hexmoor.server.storage.AccountSegment.RECORD_LONGS;
 
@@ -37,7 +38,7 @@ public final class AccountTable {
     // The directory, as parallel arrays so that a lookup need not load the segment object.
     private AccountSegment[] segments = new AccountSegment[1];
     private long[][] segmentRecords = new long[1][];
-    private byte[] segmentPlacements = new byte[1];
+    private long[] segmentLayouts = new long[1];
     private int directoryDepth;
 
     private int accountCount;
@@ -65,7 +66,7 @@ public final class AccountTable {
     public long find(long number) {
         int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
         long[] records = segmentRecords[index];
-        int offset = AccountSegment.getHomeOffset(records, segmentPlacements[index], number);
+        int offset = AccountSegment.getHomeOffset(segmentLayouts[index], number);
         for (long key = records[offset]; key != 0; key = records[offset]) {
             if (key == ~number) {
                 return (long) index << 32 | offset;
@@ -79,8 +80,32 @@ public final class AccountTable {
     public long prefetch(long number) {
         int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
         long[] records = segmentRecords[index];
-        int offset = AccountSegment.getHomeOffset(records, segmentPlacements[index], number);
-        return records[offset] + records[Math.min(offset + 2 * RECORD_LONGS, records.length) - 1];
+        int offset = AccountSegment.getHomeOffset(segmentLayouts[index], number);
+        return records[offset] + records[offset + LINE_LONGS - 1];
+    }
+
+    /**
+     * Like {@link #prefetch} for the first count numbers, which it overwrites. The loads have a short loop of their own,
+     * so more of them overlap, and they cover more slots if this table's numbers collide often.
+     */
+    public long prefetchAll(long[] numbers, int count) {
+        for (int item = 0; item < count; item++) {
+            int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(numbers[item]));
+            numbers[item] = (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], numbers[item]);
+        }
+        // Segments hold alike numbers, so any one is a sample of all.
+        boolean hasLongProbes = segments[segments.length / 2].hasLongProbes();
+        long[][] directory = segmentRecords;
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            long[] records = directory[(int) (numbers[item] >>> 32)];
+            int offset = (int) numbers[item];
+            sum += records[offset] + records[offset + LINE_LONGS - 1];
+            if (hasLongProbes) {
+                sum += records[offset + 2 * LINE_LONGS - 1] + records[offset + 3 * LINE_LONGS - 1];
+            }
+        }
+        return sum;
     }
 
     /** Adds an account that must not exist, and returns its slot handle. */
@@ -290,7 +315,9 @@ public final class AccountTable {
     private void growSegment(long hash, AccountSegment segment) {
         int count = segment.getAccountCount();
         if (count <= maxSegmentAccounts || segment.depth == MAX_DEPTH) {
-            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, false, chooseSlotCount(hash, count)));
+            // Slack in a segment below the size that a split leaves costs little, and doubling saves rebuilds.
+            int slotCount = chooseSlotCount(hash, Math.max(count, Math.min(2 * count, maxSegmentAccounts / 2)));
+            installSegment(hash, segment.copyAccounts(0, 0, segment.depth, false, slotCount));
             return;
         }
         if (segment.depth == directoryDepth) {
@@ -323,7 +350,7 @@ public final class AccountTable {
         int entryCount = 1 << ++directoryDepth;
         segments = new AccountSegment[entryCount];
         segmentRecords = new long[entryCount][];
-        segmentPlacements = new byte[entryCount];
+        segmentLayouts = new long[entryCount];
         for (int index = 0; index < entryCount; index++) {
             setDirectoryEntry(index, previous[index / 2]);
         }
@@ -332,7 +359,7 @@ public final class AccountTable {
     private void setDirectoryEntry(int index, AccountSegment segment) {
         segments[index] = segment;
         segmentRecords[index] = segment.records;
-        segmentPlacements[index] = (byte) segment.placement;
+        segmentLayouts[index] = segment.layout;
     }
 
     private static long encodeState(int state) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdFilter {
     private static final int BLOCK_LONGS = 8;
+    private static final int ARRAY_HEADER_BYTES = 16;
     private static final int BITS_PER_KEY = 40;
     private static final int OVERLOAD_BITS_PER_KEY = 16;
     private static final int MAX_PAGES_PER_SPLIT = 4;
@@ -35,8 +36,9 @@ final class IdFilter {
         long pageBytes = Math.clamp(Long.highestOneBit(memoryBytes / 128), 128, 256 << 10);
         // One block less than a power of two, so that pages with their headers pack into garbage collector regions.
         this.pageBlockCount = (int) (pageBytes / (BLOCK_LONGS * Long.BYTES)) - 1;
+        long heapBytesPerPage = (long) pageBlockCount * BLOCK_LONGS * Long.BYTES + ARRAY_HEADER_BYTES;
         this.maxPageCount =
-                Math.clamp(memoryBytes / pageBytes - 2 * MAX_PAGES_PER_SPLIT, IdIndex.PARTITION_COUNT, 1 << 20);
+                Math.clamp(memoryBytes / heapBytesPerPage - 2 * MAX_PAGES_PER_SPLIT, IdIndex.PARTITION_COUNT, 1 << 20);
     }
 
     /** Loads key's block, which may straddle two cache lines. */
@@ -44,6 +46,21 @@ final class IdFilter {
         long[] page = directory[(int) (key >>> directoryShift)];
         int offset = getBlockOffset(key);
         return page == null ? 0 : page[offset] + page[offset + BLOCK_LONGS - 1];
+    }
+
+    /** Like {@link #prefetch} for the first count hashes, which it overwrites. */
+    long prefetchAll(long[] hashes, int count) {
+        for (int item = 0; item < count; item++) {
+            long key = hashes[item] >>> (Long.SIZE - IdSource.KEY_BITS);
+            hashes[item] = (key >>> directoryShift) << 32 | getBlockOffset(key);
+        }
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            long[] page = directory[(int) (hashes[item] >>> 32)];
+            int offset = (int) hashes[item];
+            sum += page == null ? 0 : page[offset] + page[offset + BLOCK_LONGS - 1];
+        }
+        return sum;
     }
 
     /** Adds key, and returns true if it was certainly absent. */

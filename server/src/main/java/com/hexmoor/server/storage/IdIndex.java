@@ -82,6 +82,11 @@ public final class IdIndex {
         return filter.prefetch(hash >>> KEY_SHIFT);
     }
 
+    /** Like {@link #prefetch} for the first count hashes, which it overwrites; more of the cache misses overlap. */
+    public long prefetchAll(long[] hashes, int count) {
+        return filter.prefetchAll(hashes, count);
+    }
+
     /** Returns a location of hash that satisfies isMatch; if there is none, inserts location and returns -1. */
     public long findOrInsert(long hash, long location, LongPredicate isMatch) {
         if (location >>> LOCATION_BITS != 0) {

@@ -46,6 +46,8 @@ class AccountTableTest {
         for (int step = 0; step < 6000; step++) {
             long number = (random.nextInt(1500) * stride) & Long.MAX_VALUE;
             var account = new Account(random.nextLong(), random.nextLong() >>> 1, random.nextInt(3));
+            table.prefetch(number);
+            table.prefetchAll(new long[] {number, random.nextLong()}, 2);
             long slot = table.find(number);
             assertThat(slot < 0 ? null : readAccount(table, slot)).isEqualTo(model.get(number));
             assertThat(slot < 0 ? 0 : table.getQueue(slot)).isEqualTo(queues.getOrDefault(number, 0));

@@ -51,6 +51,8 @@ class IdIndexTest {
         }
 
         void insertHash(long hash) {
+            index.prefetch(hash);
+            index.prefetchAll(new long[] {hash}, 1);
             nextLocation += 1 + random.nextInt(100);
             assertThat(index.findOrInsert(hash, nextLocation, location -> false)).isEqualTo(-1);
             entries.add(new Entry(hash, nextLocation));

@@ -1,0 +1,76 @@
+package com.hexmoor.testing.benchmark;
+
+import com.hexmoor.server.storage.AccountTable;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+
+/** Measures one account table. Arguments: the account count, and "dense", "random" or the stride of the numbers. */
+public final class AccountTableBenchmark {
+    private static final int GROUP_SIZE = 128;
+    private static final int UPDATE_COUNT = 1 << 24;
+
+    private AccountTableBenchmark() {}
+
+    public static void main(String[] arguments) {
+        int accountCount = Integer.parseInt(arguments[0]);
+        LongUnaryOperator numbering = parseNumbering(arguments[1]);
+        long emptyHeapBytes = measureHeapBytes();
+        var table = new AccountTable();
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < accountCount; index++) {
+            table.insert(numbering.applyAsLong(index), 1_000_000, 0, 0);
+        }
+        printTime("insert", startNanos, accountCount);
+        System.out.printf("heap: %.1f B per account%n", (measureHeapBytes() - emptyHeapBytes) / (double) accountCount);
+
+        var random = new SplittableRandom(1);
+        for (int repeat = 0; repeat < 3; repeat++) {
+            long[] numbers = random.longs(UPDATE_COUNT, 0, accountCount).map(numbering).toArray();
+            startNanos = System.nanoTime();
+            long checksum = 0;
+            for (int start = 0; start < numbers.length; start += GROUP_SIZE) {
+                checksum += updateGroup(table, numbers, start);
+            }
+            printTime("prefetch, find and setBalance (checksum " + (checksum & 0xF) + ")", startNanos, UPDATE_COUNT);
+        }
+
+        startNanos = System.nanoTime();
+        table.startSnapshot(true, true, (number, balance, limit, state) -> {}).advance(Integer.MAX_VALUE);
+        printTime("snapshot scan", startNanos, accountCount);
+        var copy = new AccountTable();
+        startNanos = System.nanoTime();
+        table.startSnapshot(false, false, copy::put).advance(Integer.MAX_VALUE);
+        printTime("snapshot into an empty table", startNanos, accountCount);
+        if (copy.getHash() != table.getHash()) {
+            throw new IllegalStateException("copy has hash=" + copy.getHash() + ", expected=" + table.getHash());
+        }
+    }
+
+    private static long updateGroup(AccountTable table, long[] numbers, int start) {
+        long checksum = table.prefetchAll(Arrays.copyOfRange(numbers, start, start + GROUP_SIZE), GROUP_SIZE);
+        for (int index = start; index < start + GROUP_SIZE; index++) {
+            long slot = table.find(numbers[index]);
+            table.setBalance(slot, table.getBalance(slot) + 1);
+        }
+        return checksum;
+    }
+
+    private static LongUnaryOperator parseNumbering(String name) {
+        if (name.equals("random")) {
+            return index -> AccountTable.hashAccount(index) >>> 1;
+        }
+        long stride = name.equals("dense") ? 1 : Long.parseLong(name);
+        return index -> index * stride;
+    }
+
+    private static long measureHeapBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    private static void printTime(String operation, long startNanos, int operationCount) {
+        System.out.printf("%s: %.1f ns%n", operation, (System.nanoTime() - startNanos) / (double) operationCount);
+    }
+}
