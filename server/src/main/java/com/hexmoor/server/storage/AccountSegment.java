@@ -18,7 +18,8 @@ final class AccountSegment {
     static final int LIMIT = 2;
     static final int METADATA = 3;
 
-    // A layout is (range of home offsets << 8 | MIXED_FLAG or 0 | depth), so a lookup finds the home slot from one long.
+    // A layout is (range of home offsets << 8 | MIXED_FLAG or 0 | depth), so a lookup finds the home slot from one
+    // long.
     private static final int MIXED_FLAG = 64;
     private static final int LENGTH_SHIFT = 8;
 
@@ -48,9 +49,8 @@ final class AccountSegment {
 
     static int getHomeOffset(long layout, long number) {
         // A shift uses only the low 6 bits of its distance, which are the depth.
-        long hash = (layout & MIXED_FLAG) != 0
-                ? AccountTable.hashAccount(number)
-                : computeFibonacciHash(number) << layout;
+        long hash =
+                (layout & MIXED_FLAG) != 0 ? AccountTable.hashAccount(number) : computeFibonacciHash(number) << layout;
         return (int) Math.unsignedMultiplyHigh(hash, layout >>> LENGTH_SHIFT) & -RECORD_LONGS;
     }
 
@@ -107,7 +107,10 @@ final class AccountSegment {
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
             if (isSelected(records[offset], mask, value)) {
                 target.add(
-                        records[offset], records[offset + BALANCE], records[offset + LIMIT], records[offset + METADATA]);
+                        records[offset],
+                        records[offset + BALANCE],
+                        records[offset + LIMIT],
+                        records[offset + METADATA]);
                 if (target.isClustered()) {
                     return copyAccounts(mask, value, newDepth, true, slotCount);
                 }

@@ -281,7 +281,10 @@ public final class AccountTable {
                 recomputedHash += hashRecord(records, offset);
                 if (writeEpoch >= firstVisitedEpoch) {
                     visitor.visitAccount(
-                            ~records[offset], records[offset + BALANCE], records[offset + LIMIT], decodeState(metadata));
+                            ~records[offset],
+                            records[offset + BALANCE],
+                            records[offset + LIMIT],
+                            decodeState(metadata));
                 }
             }
         }

@@ -136,7 +136,8 @@ final class IdFilter {
         for (int index = 0; index < pages.length && !sparePages.isEmpty(); index++) {
             pages[index] = sparePages.pop();
         }
-        return new PageRange(pages, 2 * (pageCount - levelPageCount), Integer.numberOfTrailingZeros(levelPageCount) + 1);
+        return new PageRange(
+                pages, 2 * (pageCount - levelPageCount), Integer.numberOfTrailingZeros(levelPageCount) + 1);
     }
 
     /** Fills split's pages from immutable sources. This is the only method for the background thread. */

@@ -26,7 +26,6 @@ public final class IdIndex {
     /** Once the filter has reached its budget and is overloaded, fewer runs save more reads than they cost in writes. */
     private static final int OVERLOADED_MERGE_RATIO = 3;
 
-    private final NodeRuntime runtime;
     private final StorageQueue queue;
     private final IdRunSet runSet;
     private final IdFilter filter;
@@ -48,7 +47,6 @@ public final class IdIndex {
      * reads every run to rebuild the filter.
      */
     public IdIndex(NodeRuntime runtime, String directory, byte @Nullable [] manifest, long memoryBytes) {
-        this.runtime = runtime;
         this.queue = new StorageQueue(runtime, "id-index");
         this.runSet = new IdRunSet(runtime.getDisk(), queue, directory, Math.max(1, memoryBytes / 2048));
         int defaultCapacity = Math.clamp(memoryBytes / 14 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);

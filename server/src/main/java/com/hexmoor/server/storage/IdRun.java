@@ -71,7 +71,10 @@ final class IdRun implements IdSource {
     void writeFooter() {
         var footer = new ByteWriter(64 + 10 * firstKeys.length);
         ChecksummedBlock.begin(footer);
-        footer.writeVarint(FORMAT_VERSION).writeVarint(number).writeVarint(entryCount).writeVarint(firstKeys.length);
+        footer.writeVarint(FORMAT_VERSION)
+                .writeVarint(number)
+                .writeVarint(entryCount)
+                .writeVarint(firstKeys.length);
         for (int block = 0; block < firstKeys.length; block++) {
             footer.writeLong(firstKeys[block]).writeVarint(blockOffsets[block + 1] - blockOffsets[block]);
         }

@@ -52,7 +52,8 @@ final class IdRunBuilder {
     }
 
     /** Returns the durable run once the last step has run. */
-    @Nullable IdRun getRun() {
+    @Nullable
+    IdRun getRun() {
         return run;
     }
 
@@ -117,7 +118,12 @@ final class IdRunBuilder {
                     "run number=%d has entryCount=%d, expected=%d".formatted(number, entryCount, countSourceEntries()));
         }
         run = new IdRun(
-                directory, number, target, entryCount, firstKeys.build().toArray(), blockOffsets.build().toArray());
+                directory,
+                number,
+                target,
+                entryCount,
+                firstKeys.build().toArray(),
+                blockOffsets.build().toArray());
         run.writeFooter();
         target.sync();
         queue.changeDirectory(() -> disk.syncDirectory(directory));

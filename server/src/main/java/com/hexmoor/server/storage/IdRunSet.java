@@ -129,7 +129,9 @@ final class IdRunSet {
         int firstIndex = -1;
         long total = 0;
         long largest = 0;
-        for (int index = runs.size() - 1; index >= 0 && !mergingNumbers.contains(runs.get(index).getNumber()); index--) {
+        for (int index = runs.size() - 1;
+                index >= 0 && !mergingNumbers.contains(runs.get(index).getNumber());
+                index--) {
             long size = Math.max(minEntryCount, runs.get(index).getEntryCount());
             total += size;
             largest = Math.max(largest, size);

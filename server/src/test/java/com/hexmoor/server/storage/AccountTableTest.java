@@ -72,7 +72,8 @@ class AccountTableTest {
                 changed.add(number);
             }
         }
-        snapshots.forEach(pending -> assertThat(advanceAndCheck(pending, Integer.MAX_VALUE)).isTrue());
+        snapshots.forEach(pending ->
+                assertThat(advanceAndCheck(pending, Integer.MAX_VALUE)).isTrue());
         assertThat(table.getAccountCount()).isEqualTo(model.size());
         assertThat(table.getHash()).isEqualTo(hashInRandomTables(model, random));
     }

@@ -65,8 +65,8 @@ class CheckpointStoreTest {
         void reloadAndCheck() {
             store = new CheckpointStore(harness.getRuntime(), DIRECTORY);
             var loaded = new HashMap<Long, Account>();
-            byte[] metadata =
-                    store.load((number, balance, limit, state) -> loaded.put(number, new Account(balance, limit, state)));
+            byte[] metadata = store.load(
+                    (number, balance, limit, state) -> loaded.put(number, new Account(balance, limit, state)));
             int loadedCount = metadata == null ? 0 : metadata[0] + 1;
             assertThat(loadedCount).isBetween(durableCount, versions.size());
             assertThat(loaded).isEqualTo(loadedCount == 0 ? Map.of() : versions.get(loadedCount - 1));

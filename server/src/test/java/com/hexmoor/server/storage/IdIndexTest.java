@@ -54,7 +54,8 @@ class IdIndexTest {
             index.prefetch(hash);
             index.prefetchAll(new long[] {hash}, 1);
             nextLocation += 1 + random.nextInt(100);
-            assertThat(index.findOrInsert(hash, nextLocation, location -> false)).isEqualTo(-1);
+            assertThat(index.findOrInsert(hash, nextLocation, location -> false))
+                    .isEqualTo(-1);
             entries.add(new Entry(hash, nextLocation));
         }
 

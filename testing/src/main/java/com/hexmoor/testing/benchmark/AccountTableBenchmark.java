@@ -27,7 +27,8 @@ public final class AccountTableBenchmark {
 
         var random = new SplittableRandom(1);
         for (int repeat = 0; repeat < 3; repeat++) {
-            long[] numbers = random.longs(UPDATE_COUNT, 0, accountCount).map(numbering).toArray();
+            long[] numbers =
+                    random.longs(UPDATE_COUNT, 0, accountCount).map(numbering).toArray();
             startNanos = System.nanoTime();
             long checksum = 0;
             for (int start = 0; start < numbers.length; start += GROUP_SIZE) {
