@@ -4,10 +4,9 @@ import static com.hexmoor.server.simulation.Scheduler.MICROSECOND;
 
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +38,7 @@ final class ClusterGenerator {
         settings.putAll(overrides);
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),
-                topology.createCluster(new UUID(0, 1), hashToken(ADMIN_TOKEN), new Settings(settings)));
+                topology.createCluster(new UUID(0, 1), TokenSecrets.hashSecret(ADMIN_TOKEN), new Settings(settings)));
         cluster.getNetwork().setMeanLatencyNanos(random.drawLogUniform(50, 5000) * MICROSECOND);
         cluster.getNetwork().setSocketBufferBytes(random.drawLogUniform(64, 1 << 16));
         for (SimulatedMachine machine : cluster.getMachines()) {
@@ -88,14 +87,5 @@ final class ClusterGenerator {
 
     private void drawPowerOfTwo(String name, int minimumExponent, int maximumExponent) {
         settings.put(name, Long.toString(1L << random.drawInt(minimumExponent, maximumExponent)));
-    }
-
-    private static String hashToken(String token) {
-        try {
-            var digest = java.security.MessageDigest.getInstance("SHA-256");
-            return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
-        } catch (java.security.NoSuchAlgorithmException exception) {
-            throw new IllegalStateException(exception);
-        }
     }
 }
