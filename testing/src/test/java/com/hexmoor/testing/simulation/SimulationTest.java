@@ -1,0 +1,40 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 1000;
+
+    @Test
+    void fixedSeedsKeepEveryPromise() {
+        var command = new CommandLine(new SimulateCommand());
+        assertThat(command.execute("0", "--count", Integer.toString(SEED_COUNT)))
+                .as("exit code; replay a failing seed with bin/simulate SEED --trace")
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void seedGivesTheSameTraceTwice(long seed) {
+        List<String> trace = recordTrace(seed);
+        assertThat(trace).hasSizeGreaterThan(1000);
+        assertThat(recordTrace(seed)).isEqualTo(trace);
+    }
+
+    private static List<String> recordTrace(long seed) {
+        var trace = new ArrayList<String>();
+        var simulation = new Simulation(seed, Map.of());
+        simulation.getScheduler().setTraceOutput(trace::add);
+        simulation.run();
+        trace.add("hash " + simulation.getScheduler().getTraceHash());
+        return trace;
+    }
+}
