@@ -11,6 +11,7 @@ import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The accounts that one worker owns, and the rules for checking and changing them.
@@ -19,8 +20,12 @@ import java.math.BigInteger;
  * executed operation and assuming that no undecided close commits.
  */
 final class AccountShard implements QueuePool.Owner {
+    static final int PREFETCH_RUN = 512;
+
     final AccountTable table = new AccountTable();
     final QueuePool queues;
+
+    private final long[] prefetchNumbers = new long[PREFETCH_RUN];
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
@@ -39,6 +44,19 @@ final class AccountShard implements QueuePool.Owner {
 
     BigInteger getIssuedSinceStart() {
         return BigInteger.valueOf(issuedUpper).shiftLeft(32).add(BigInteger.valueOf(issuedLower));
+    }
+
+    /**
+     * Loads the accounts of up to PREFETCH_RUN of plan's checks, from start on in checkIndexes, and returns where it
+     * stopped. Independent loads overlap their cache misses, which evaluation would take one at a time.
+     */
+    int prefetch(Plan plan, IntArrayList checkIndexes, int start) {
+        int count = Math.min(checkIndexes.size() - start, PREFETCH_RUN);
+        for (int item = 0; item < count; item++) {
+            prefetchNumbers[item] = plan.checks[checkIndexes.getInt(start + item)].account;
+        }
+        prefetchSum += table.prefetchAll(prefetchNumbers, count);
+        return start + count;
     }
 
     /** Sets check's read as of the last executed operation, and changes nothing. */

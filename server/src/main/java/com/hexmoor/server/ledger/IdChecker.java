@@ -12,8 +12,7 @@ import org.agrona.collections.IntArrayList;
 
 /** Claims ids for one worker. The index only proposes candidates; the stored record decides. */
 final class IdChecker {
-    private static final int PREFETCH_RUN = 128;
-
+    private final long[] prefetchHashes = new long[256];
     private final IdIndex index;
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
@@ -33,32 +32,20 @@ final class IdChecker {
     }
 
     static int getShard(long idHash, int shardCount) {
-        return IdIndex.getPartition(idHash) % shardCount;
+        return IdIndex.getPartition(idHash) * shardCount / IdIndex.PARTITION_COUNT;
     }
 
-    void claimAll(Plan plan) {
-        long sum = 0;
-        for (int operation = 0; operation < plan.operationCount; operation++) {
-            sum += index.prefetch(plan.operations[operation].idHash);
-        }
-        prefetchSum += sum;
+    /** Claims the ids of the operations of plan that have the given indexes. */
+    void claimIds(Plan plan, IntArrayList operationIndexes) {
         claimedPlan = plan;
-        for (int operation = 0; operation < plan.operationCount; operation++) {
-            claim(operation);
-        }
-    }
-
-    void claimSelected(Plan plan, IntArrayList operations) {
-        claimedPlan = plan;
-        for (int start = 0; start < operations.size(); start += PREFETCH_RUN) {
-            int limit = Math.min(operations.size(), start + PREFETCH_RUN);
-            long sum = 0;
-            for (int item = start; item < limit; item++) {
-                sum += index.prefetch(plan.operations[operations.getInt(item)].idHash);
+        for (int start = 0; start < operationIndexes.size(); start += prefetchHashes.length) {
+            int count = Math.min(operationIndexes.size() - start, prefetchHashes.length);
+            for (int item = 0; item < count; item++) {
+                prefetchHashes[item] = plan.operations[operationIndexes.getInt(start + item)].idHash;
             }
-            prefetchSum += sum;
-            for (int item = start; item < limit; item++) {
-                claim(operations.getInt(item));
+            prefetchSum += index.prefetchAll(prefetchHashes, count);
+            for (int item = 0; item < count; item++) {
+                claim(operationIndexes.getInt(start + item));
             }
         }
     }

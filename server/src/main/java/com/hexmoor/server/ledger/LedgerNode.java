@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -45,9 +46,10 @@ public final class LedgerNode implements Node {
         diskReserveBytes = runtime.getCluster().settings().getLong("replica_disk_reserve_bytes", 512 << 20);
         hostsByLedger = new ReplicaHost[runtime.getCluster().ledgers().size()];
         BackgroundQueue cleanup = runtime.createBackgroundQueue("cleanup");
+        var queryQueues = new QueryQueues(runtime);
         NodeConfig self = runtime.getSelf();
         for (int ledger : self.ledgers()) {
-            var host = new ReplicaHost(runtime, ledger, peers, cleanup);
+            var host = new ReplicaHost(runtime, ledger, peers, queryQueues, cleanup);
             hosts.add(host);
             hostsByLedger[ledger] = host;
         }

@@ -18,10 +18,10 @@ final class Plan {
     PlannedCheck[] checks = new PlannedCheck[0];
     int checkCount;
 
-    /** For each shard, the indexes of its checks; filled only for parallel execution. */
+    /** For each shard, the indexes of its checks. */
     final IntArrayList[] checksByShard;
 
-    /** For each shard, the indexes of the operations whose ids its worker checks; likewise. */
+    /** For each shard, the indexes of the operations whose ids its worker checks. */
     final IntArrayList[] idsByShard;
 
     private final int ledger;
@@ -51,6 +51,10 @@ final class Plan {
 
     void decode() {
         checkCount = 0;
+        for (int shard = 0; shard < checksByShard.length; shard++) {
+            checksByShard[shard].clear();
+            idsByShard[shard].clear();
+        }
         for (int index = 0; index < operationCount; index++) {
             decodeOperation(index, operations[index]);
         }
@@ -69,19 +73,6 @@ final class Plan {
         }
     }
 
-    void groupByShard() {
-        for (int shard = 0; shard < checksByShard.length; shard++) {
-            checksByShard[shard].clear();
-            idsByShard[shard].clear();
-        }
-        for (int index = 0; index < checkCount; index++) {
-            checksByShard[checks[index].shard].addInt(index);
-        }
-        for (int index = 0; index < operationCount; index++) {
-            idsByShard[IdChecker.getShard(operations[index].idHash, idsByShard.length)].addInt(index);
-        }
-    }
-
     private void decodeOperation(int operationIndex, PlannedOperation operation) {
         long principal = reader.wrap(bytes, operation.payloadOffset, operation.payloadLength)
                 .readVarint();
@@ -92,6 +83,7 @@ final class Plan {
         operation.multiLedger = decoded.participantCount > 1;
         operation.idRank = decoded.findParticipant(ledger);
         operation.idHash = idKeys.hashKey(principal, decoded);
+        idsByShard[IdChecker.getShard(operation.idHash, idsByShard.length)].addInt(operationIndex);
         operation.expired = operation.timeMillis * 1000 >= decoded.expiresAtMicros;
         operation.needsDecision =
                 operation.multiLedger || operation.expired || operation.knownOutcome != Outcome.UNDECIDED;
@@ -175,6 +167,7 @@ final class Plan {
         check.account = account;
         check.amount = amount;
         check.shard = AccountShard.getShard(account, checksByShard.length);
+        checksByShard[check.shard].addInt(checkCount - 1);
         return check;
     }
 }

@@ -17,8 +17,6 @@ import org.agrona.collections.IntArrayList;
  * decided; and commits the operations whose checks all passed. The rest go to the graph.
  */
 final class PlanRunner {
-    private static final int PREFETCH_RUN = 256;
-
     private final WorkerPool workers;
     private final History history;
     private final AccountShard[] shards;
@@ -47,13 +45,10 @@ final class PlanRunner {
     /** Executes plan on this thread. inHistory says that its records are being replayed from the history. */
     void runInline(Plan plan, boolean inHistory) {
         prepare(plan, inHistory);
-        idCheckers[0].claimAll(plan);
-        // Independent loads overlap their cache misses; the pass below would take them one at a time.
-        long sum = 0;
-        for (int index = 0; index < plan.checkCount; index++) {
-            sum += shards[plan.checks[index].shard].table.prefetch(plan.checks[index].account);
+        for (int shard = 0; shard < shards.length; shard++) {
+            idCheckers[shard].claimIds(plan, plan.idsByShard[shard]);
+            shards[shard].prefetch(plan, plan.checksByShard[shard], 0);
         }
-        shards[0].prefetchSum += sum;
         for (int index = 0; index < plan.operationCount; index++) {
             runOperation(plan, plan.operations[index], inHistory);
         }
@@ -61,13 +56,10 @@ final class PlanRunner {
     }
 
     void runOnWorkers(Plan[] plans, boolean inHistory) {
-        workers.runAll(plans.length, index -> {
-            prepare(plans[index], inHistory);
-            plans[index].groupByShard();
-        });
+        workers.runAll(plans.length, index -> prepare(plans[index], inHistory));
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
-                idCheckers[shard].claimSelected(plan, plan.idsByShard[shard]);
+                idCheckers[shard].claimIds(plan, plan.idsByShard[shard]);
             }
         });
         workers.runAll(shards.length, shard -> {
@@ -129,13 +121,8 @@ final class PlanRunner {
     private void enqueueChecks(Plan plan, int shardIndex, boolean inHistory) {
         AccountShard shard = shards[shardIndex];
         IntArrayList indexes = plan.checksByShard[shardIndex];
-        for (int start = 0; start < indexes.size(); start += PREFETCH_RUN) {
-            int limit = Math.min(indexes.size(), start + PREFETCH_RUN);
-            long sum = 0;
-            for (int item = start; item < limit; item++) {
-                sum += shard.table.prefetch(plan.checks[indexes.getInt(item)].account);
-            }
-            shard.prefetchSum += sum;
+        for (int start = 0, limit; start < indexes.size(); start = limit) {
+            limit = shard.prefetch(plan, indexes, start);
             for (int item = start; item < limit; item++) {
                 PlannedCheck check = plan.checks[indexes.getInt(item)];
                 PlannedOperation operation = plan.operations[check.operationIndex];

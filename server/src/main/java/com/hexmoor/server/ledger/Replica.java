@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -57,7 +58,7 @@ final class Replica implements ReplicaView {
     private long nextCaptureNanos;
 
     /** Loads the last checkpoint; throws {@link CorruptDataException} if the files fail their checks. */
-    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers) {
+    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, QueryQueues queryQueues) {
         this.runtime = runtime;
         this.ledger = ledger;
         // Budgets are caps that fill with use, and the ledgers of a node differ widely in size.
@@ -88,7 +89,7 @@ final class Replica implements ReplicaView {
         catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
         repair = new OutcomeRepair(runtime, ledger, executor, history, peers, siblings);
         checkpointer = new Checkpointer(runtime, executor, history, idIndex, checkpoints);
-        queries = new ReplicaQueries(runtime, this);
+        queries = new ReplicaQueries(runtime, this, queryQueues);
     }
 
     /** Returns whether the replica is still replaying its own history, and so takes no other input. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger;
 
+import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -20,6 +21,7 @@ final class ReplicaHost {
     private final NodeRuntime runtime;
     private final PeerLinks peers;
     private final BackgroundQueue cleanup;
+    private final QueryQueues queryQueues;
     private final String code;
     private final ReplicaDirectory directory;
     private Replica replica;
@@ -28,7 +30,8 @@ final class ReplicaHost {
     /** The position that the replica had reached when it was first fed; -1 until then. */
     private long caughtUpPosition = -1;
 
-    ReplicaHost(NodeRuntime runtime, int ledger, PeerLinks peers, BackgroundQueue cleanup) {
+    ReplicaHost(NodeRuntime runtime, int ledger, PeerLinks peers, QueryQueues queryQueues, BackgroundQueue cleanup) {
+        this.queryQueues = queryQueues;
         this.runtime = runtime;
         this.ledger = ledger;
         this.peers = peers;
@@ -37,7 +40,7 @@ final class ReplicaHost {
         feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         try {
-            replica = new Replica(runtime, ledger, directory, peers);
+            replica = new Replica(runtime, ledger, directory, peers, queryQueues);
         } catch (CorruptDataException cause) {
             replica = startRebuild(cause);
         }
@@ -120,7 +123,7 @@ final class ReplicaHost {
         runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
         rebuildCount++;
         directory.startGeneration();
-        return new Replica(runtime, ledger, directory, peers);
+        return new Replica(runtime, ledger, directory, peers, queryQueues);
     }
 
     private void registerMetrics() {

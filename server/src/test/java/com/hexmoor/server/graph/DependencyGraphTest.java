@@ -221,7 +221,11 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     }
 
     private void addTransfer(long position, long amount) {
-        var shape = new Operation().resetTransfer(0, 0).addLeg(0, 0, 0).addLeg(0, 0, 0).addLeg(0, 0, 0);
+        var shape = new Operation()
+                .resetTransfer(0, 0)
+                .addLeg(0, 0, 0)
+                .addLeg(0, 0, 0)
+                .addLeg(0, 0, 0);
         Decision decision = graph.createDecision(position);
         decision.setShape(OperationCodec.getShape(shape));
         long minimum = amount < 0 ? -amount : Long.MIN_VALUE;
@@ -259,7 +263,14 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
             @Override
             public void onChainLink(
-                    long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
+                    long position,
+                    long account,
+                    long delta,
+                    long amount,
+                    int rank,
+                    int code,
+                    long minimum,
+                    long maximum) {
                 links.add(new Link(position, delta, code != Entry.SETTLED));
             }
         });

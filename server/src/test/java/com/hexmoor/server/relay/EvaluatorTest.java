@@ -120,7 +120,8 @@ class EvaluatorTest {
     private void sliceTransfers(int count) {
         var payload = new ByteWriter().writeVarint(1);
         var transfer = new Operation().resetTransfer(0, 0);
-        OperationCodec.encode(transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), payload);
+        OperationCodec.encode(
+                transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), payload);
         var records = new ByteWriter();
         for (int index = 0; index < count; index++) {
             records.writeSizedBytes(payload.toByteArray());
