@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.hexmoor</groupId>
-      <artifactId>hexmoor-protocol</artifactId>
+      <artifactId>hexmoor-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Correlation, retries and deadlines of a client's calls. It does no I/O, and one thread calls all its mutators. */
 final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handler {
-    /** How long a gateway that answers pings may fail every call before the client tries another. */
+    /** How long a gateway that answers pings may complete nothing while operations wait. Scans may take longer. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -93,7 +93,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     void addBatch(PendingBatch batch) {
-        startCall();
+        nowNanos = clock.getAsLong();
+        if (batches.isEmpty()) {
+            progressNanos = nowNanos;
+            isHolding = false;
+        }
         batches.put(++lastId, batch);
         if (connector.isConnected() && !isHolding) {
             batch.sendUnsent(lastId, nowNanos, new ByteWriter(), connector::send);
@@ -101,7 +105,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     void addRequest(PendingRequest request) {
-        startCall();
+        nowNanos = clock.getAsLong();
         requests.put(++lastId, request);
         if (connector.isConnected()) {
             sendRequest(lastId, request);
@@ -216,14 +220,6 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
     }
 
-    private void startCall() {
-        nowNanos = clock.getAsLong();
-        if (!hasPendingCalls()) {
-            progressNanos = nowNanos;
-            isHolding = false;
-        }
-    }
-
     private void handleReply(ReplyFrame frame) {
         PendingRequest request = requests.get(frame.requestId());
         if (request == null) {
@@ -253,7 +249,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private Refusal recordRefusal(ErrorCode code, String message) {
         isSequencerUnreachable |= code == ErrorCode.SEQUENCER_UNAVAILABLE;
-        if (code != ErrorCode.TIMEOUT) {
+        if (!code.isRetryable()) {
             progressNanos = nowNanos;
         }
         ResultCode resultCode = ResultCode.fromError(code);
@@ -270,8 +266,8 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
         if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
             connector.disconnect("it reaches no sequencer");
-        } else if (nowNanos - progressNanos >= STALL_NANOS) {
-            connector.disconnect("it answers no call");
+        } else if (!batches.isEmpty() && nowNanos - progressNanos >= STALL_NANOS) {
+            connector.disconnect("it completes no operation");
         }
     }
 

@@ -86,7 +86,7 @@ public final class LogReader {
     }
 
     private PageRequest requestPage(long firstPosition, long endPosition) {
-        int limit = (int) Math.min(FrameLimits.MAX_ITEMS, endPosition - firstPosition + 1);
+        int limit = (int) Math.min(FrameLimits.MAX_LOG_RECORDS, endPosition - firstPosition + 1);
         return new PageRequest(
                 firstPosition,
                 limit,

@@ -26,7 +26,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts replies, which name ledgers by index, to the value types. */
-final class ReplyMapper {
+public final class ReplyMapper {
     private ReplyMapper() {}
 
     /** Returns the position that reply reflects, or 0. */
@@ -45,7 +45,7 @@ final class ReplyMapper {
         return reply instanceof Reply.Totals totals ? totals.position() : 0;
     }
 
-    static Balances createBalances(Reply.Balances reply, List<AccountKey> keys) {
+    public static Balances createBalances(Reply.Balances reply, List<AccountKey> keys) {
         List<@Nullable Account> accounts = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {
             Reply.Account account = reply.accounts().get(index);
@@ -57,14 +57,14 @@ final class ReplyMapper {
         return new Balances(reply.position(), Collections.unmodifiableList(accounts));
     }
 
-    static AccountPage createAccountPage(Reply.Accounts reply, String ledger) {
+    public static AccountPage createAccountPage(Reply.Accounts reply, String ledger) {
         List<Account> accounts = reply.accounts().stream()
                 .map(account -> createAccount(account, ledger))
                 .toList();
         return new AccountPage(reply.position(), accounts, reply.nextAccount());
     }
 
-    static StatementPage createStatementPage(Reply.Statement reply) {
+    public static StatementPage createStatementPage(Reply.Statement reply) {
         List<StatementEntry> entries = reply.entries().stream()
                 .map(entry -> new StatementEntry(
                         entry.position(),
@@ -77,7 +77,7 @@ final class ReplyMapper {
         return new StatementPage(reply.position(), entries, reply.nextCursor().isEmpty() ? null : reply.nextCursor());
     }
 
-    static List<LedgerTotals> createTotals(Reply.Totals reply, LedgerCodes ledgers) {
+    public static List<LedgerTotals> createTotals(Reply.Totals reply, LedgerCodes ledgers) {
         return reply.ledgers().stream()
                 .map(total -> new LedgerTotals(
                         ledgers.getCode(total.ledger()),
@@ -88,7 +88,7 @@ final class ReplyMapper {
                 .toList();
     }
 
-    static List<LogEntry> createLogEntries(Reply.Records reply, LedgerCodes ledgers) {
+    public static List<LogEntry> createLogEntries(Reply.Records reply, LedgerCodes ledgers) {
         List<LogEntry> entries = new ArrayList<>(reply.page().getRecordCount());
         Operation operation = new Operation();
         for (RecordPage.Cursor cursor = reply.page().openCursor(); cursor.readNext(); ) {
@@ -97,7 +97,7 @@ final class ReplyMapper {
         return Collections.unmodifiableList(entries);
     }
 
-    static LogEntry createLogEntry(
+    public static LogEntry createLogEntry(
             RecordPage.Cursor cursor, List<String> principals, LedgerCodes ledgers, Operation scratch) {
         cursor.decodeOperation(scratch);
         LedgerOperation operation = OperationMapper.createValue(scratch, ledgers);
@@ -106,7 +106,7 @@ final class ReplyMapper {
         return new LogEntry(principals.get(cursor.getPrincipal()), operation, result, cursor.getOriginalPosition());
     }
 
-    static AccessToken createToken(Reply.TokenInfo token, @Nullable String secret, LedgerCodes ledgers) {
+    public static AccessToken createToken(Reply.TokenInfo token, @Nullable String secret, LedgerCodes ledgers) {
         List<AccountRange> scope = token.scope().stream()
                 .map(range ->
                         new AccountRange(ledgers.getCode(range.ledger()), range.firstAccount(), range.lastAccount()))

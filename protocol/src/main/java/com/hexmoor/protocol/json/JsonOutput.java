@@ -2,6 +2,7 @@ package com.hexmoor.protocol.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.hexmoor.protocol.model.AccessToken;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountUpdate;
@@ -21,6 +22,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,11 @@ public final class JsonOutput implements Closeable, Flushable {
     // The operations of a batch share one time, and formatting it costs more than the rest of a result.
     private @Nullable Instant lastTime;
     private String lastTimeText = "";
+
+    /** Writes one value. */
+    public interface ValueWriter<T> {
+        void write(JsonOutput json, T value) throws IOException;
+    }
 
     public JsonOutput(OutputStream stream) throws IOException {
         out = FACTORY.createGenerator(stream);
@@ -60,6 +67,14 @@ public final class JsonOutput implements Closeable, Flushable {
         if (value != null) {
             out.writeStringField(name, value.toString());
         }
+    }
+
+    public <T> void writeArrayField(String name, List<T> elements, ValueWriter<T> writer) throws IOException {
+        out.writeArrayFieldStart(name);
+        for (T element : elements) {
+            writer.write(this, element);
+        }
+        out.writeEndArray();
     }
 
     public void writeResult(Result result) throws IOException {
@@ -116,10 +131,10 @@ public final class JsonOutput implements Closeable, Flushable {
     public void writeStatementEntry(StatementEntry entry) throws IOException {
         out.writeStartObject();
         writePositionFields(entry.position(), entry.time());
-        writeOptionalField("id", entry.id());
+        writeOptionalField("transfer_id", entry.id());
         writeOptionalField("reference", entry.reference());
         writeLongField("amount", entry.amount());
-        writeLongField("balance", entry.balanceAfter());
+        writeLongField("balance_after", entry.balanceAfter());
         out.writeEndObject();
     }
 
@@ -130,6 +145,24 @@ public final class JsonOutput implements Closeable, Flushable {
         writeLongField("account_count", totals.accountCount());
         writeOptionalField("total", totals.total());
         writeOptionalField("issued", totals.issued());
+        out.writeEndObject();
+    }
+
+    public void writeToken(AccessToken token) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("id", token.id());
+        out.writeStringField("principal", token.principal());
+        out.writeStringField("role", token.role().name().toLowerCase(Locale.ROOT));
+        if (!token.scope().isEmpty()) {
+            writeArrayField("scope", token.scope(), (json, range) -> {
+                out.writeStartObject();
+                out.writeStringField("ledger", range.ledger());
+                writeLongField("first_account", range.firstAccount());
+                writeLongField("last_account", range.lastAccount());
+                out.writeEndObject();
+            });
+        }
+        writeOptionalField("token", token.secret());
         out.writeEndObject();
     }
 
@@ -199,11 +232,7 @@ public final class JsonOutput implements Closeable, Flushable {
         }
         out.writeEndArray();
         if (!transfer.conditions().isEmpty()) {
-            out.writeArrayFieldStart("conditions");
-            for (Condition condition : transfer.conditions()) {
-                writeCondition(condition);
-            }
-            out.writeEndArray();
+            writeArrayField("conditions", transfer.conditions(), JsonOutput::writeCondition);
         }
         writeOptionalField("reference", transfer.reference());
         writeOptionalField("expires_at", transfer.expiresAt());

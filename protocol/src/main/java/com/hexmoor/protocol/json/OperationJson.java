@@ -1,6 +1,7 @@
 package com.hexmoor.protocol.json;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.json.JsonInput.FieldException;
 import com.hexmoor.protocol.json.JsonInput.Schema;
 import com.hexmoor.protocol.model.AccountOpening;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses operations. A document that is wrong as a whole throws {@link HexmoorException} with invalid_request. */
 public final class OperationJson {
-    /** The maximum count of transfers or accounts in one request. */
-    public static final int MAX_REQUEST_ELEMENTS = 10_000;
-
     private static final Schema TRANSFER = new Schema(2, "id", "legs", "conditions", "reference", "expires_at");
     private static final Schema PACED_TRANSFER =
             new Schema(2, "id", "legs", "conditions", "reference", "expires_at", "at_us");
@@ -75,7 +73,7 @@ public final class OperationJson {
             List<ParsedOperation> operations = new ArrayList<>();
             in.readObject(
                     new Schema(1, field),
-                    (name, value) -> operations.addAll(value.readArray(MAX_REQUEST_ELEMENTS, reader)));
+                    (name, value) -> operations.addAll(value.readArray(FrameLimits.MAX_ITEMS, reader)));
             return operations;
         });
     }

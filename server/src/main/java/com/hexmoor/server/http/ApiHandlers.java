@@ -1,0 +1,226 @@
+package com.hexmoor.server.http;
+
+import static com.hexmoor.server.http.JsonResponses.respondWithFields;
+import static com.hexmoor.server.http.JsonResponses.respondWithValue;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.json.JsonOutput;
+import com.hexmoor.protocol.json.OperationJson;
+import com.hexmoor.protocol.json.ParsedOperation;
+import com.hexmoor.protocol.json.RequestJson;
+import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountKey;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.StatementQuery;
+import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.process.HttpResponses;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of the HTTP API. Each translates a request into one call of the Java client. */
+final class ApiHandlers {
+    static final List<Route> ROUTES = List.of(
+            new Route(
+                    POST, "/v1/transfers", request -> submitAll(request, OperationJson.parseTransfers(request.body()))),
+            new Route(POST, "/v1/accounts", request -> submitAll(request, OperationJson.parseOpenings(request.body()))),
+            new Route(POST, "/v1/balances", ApiHandlers::readBalances),
+            new Route(GET, "/v1/ledgers", ApiHandlers::listLedgers),
+            new Route(GET, "/v1/ledgers/{ledger}", ApiHandlers::readLedger),
+            new Route(GET, "/v1/ledgers/{ledger}/transfers/{id}", ApiHandlers::lookupTransfer, "principal"),
+            new Route(GET, "/v1/ledgers/{ledger}/accounts", ApiHandlers::listAccounts, "position", "cursor", "limit"),
+            new Route(GET, "/v1/ledgers/{ledger}/accounts/{account}", ApiHandlers::readAccount, "min_position"),
+            new Route(PATCH, "/v1/ledgers/{ledger}/accounts/{account}", ApiHandlers::updateAccount),
+            new Route(
+                    GET,
+                    "/v1/ledgers/{ledger}/accounts/{account}/entries",
+                    ApiHandlers::readStatement,
+                    "from",
+                    "to",
+                    "cursor",
+                    "limit"),
+            new Route(GET, "/v1/log", ApiHandlers::readLog, "from", "limit"),
+            new Route(POST, "/v1/tokens", ApiHandlers::createToken),
+            new Route(GET, "/v1/tokens", ApiHandlers::listTokens),
+            new Route(DELETE, "/v1/tokens/{id}", ApiHandlers::revokeToken),
+            new Route(GET, "/openapi.json", _ -> readOpenApi()));
+
+    private static final int DEFAULT_LIMIT = 1000;
+    private static final byte[] OPENAPI = loadResource("openapi.json");
+
+    private ApiHandlers() {}
+
+    private static CompletableFuture<FullHttpResponse> submitAll(ApiRequest request, List<ParsedOperation> elements) {
+        List<LedgerOperation> operations = new ArrayList<>(elements.size());
+        for (ParsedOperation element : elements) {
+            if (element instanceof ParsedOperation.Valid valid) {
+                operations.add(valid.operation());
+            }
+        }
+        return respondWithFields(request.client().submitAll(operations), (json, results) -> {
+            Iterator<Result> submitted = results.iterator();
+            json.writeArrayField(
+                    "results",
+                    elements,
+                    (_, element) -> json.writeResult(
+                            element instanceof ParsedOperation.Refused refused ? refused.result() : submitted.next()));
+        });
+    }
+
+    private static CompletableFuture<FullHttpResponse> updateAccount(ApiRequest request) {
+        var update = OperationJson.parseUpdate(request.body(), request.getLedger(), request.getAccount());
+        return respondWithValue(request.client().submit(update), JsonOutput::writeResult);
+    }
+
+    private static CompletableFuture<FullHttpResponse> readBalances(ApiRequest request) {
+        RequestJson.BalancesRequest read = RequestJson.parseBalancesRequest(request.body());
+        return respondWithFields(
+                request.client().readBalances(read.accounts(), read.minPosition()), (json, balances) -> {
+                    json.writeLongField("position", balances.position());
+                    var accounts = balances.accounts().iterator();
+                    json.writeArrayField("balances", read.accounts(), (_, key) -> {
+                        Account account = accounts.next();
+                        if (account == null) {
+                            writeMissingAccount(json, key);
+                        } else {
+                            json.writeAccount(account);
+                        }
+                    });
+                });
+    }
+
+    private static void writeMissingAccount(JsonOutput json, AccountKey key) throws IOException {
+        json.getGenerator().writeStartObject();
+        json.writeKeyFields(key.ledger(), key.account());
+        json.writeOptionalField("code", ResultCode.ACCOUNT_NOT_FOUND);
+        json.getGenerator().writeEndObject();
+    }
+
+    private static CompletableFuture<FullHttpResponse> readAccount(ApiRequest request) {
+        var key = new AccountKey(request.getLedger(), request.getAccount());
+        long minPosition = request.getLong("min_position", 0, Long.MAX_VALUE, HexmoorClient.LATEST);
+        return respondWithFields(request.client().readBalances(List.of(key), minPosition), (json, balances) -> {
+            Account account = balances.accounts().getFirst();
+            if (account == null) {
+                throw new HexmoorException(ResultCode.NOT_FOUND, "account " + key + " does not exist");
+            }
+            json.writeAccountFields(account);
+            json.writeLongField("position", balances.position());
+        });
+    }
+
+    private static CompletableFuture<FullHttpResponse> lookupTransfer(ApiRequest request) {
+        String ledger = request.getLedger();
+        TransferId id = request.getId();
+        String principal = Objects.requireNonNullElse(request.findString("principal"), "");
+        return respondWithValue(
+                request.client().lookupTransfer(ledger, id, principal),
+                (json, entry) -> json.writeLogEntry(entry.orElseThrow(() -> new HexmoorException(
+                        ResultCode.NOT_FOUND,
+                        "the principal has no transfer with id " + id + " on ledger " + ledger))));
+    }
+
+    private static CompletableFuture<FullHttpResponse> readStatement(ApiRequest request) {
+        var query = new StatementQuery(
+                new AccountKey(request.getLedger(), request.getAccount()),
+                request.findTime("from"),
+                request.findTime("to"),
+                request.findString("cursor"),
+                getLimit(request));
+        return respondWithFields(request.client().readStatement(query), (json, page) -> {
+            json.writeLongField("position", page.position());
+            json.writeArrayField("entries", page.entries(), JsonOutput::writeStatementEntry);
+            json.writeOptionalField("next_cursor", page.nextCursor());
+        });
+    }
+
+    /** The cursor is "POSITION-ACCOUNT", so every page is of the first page's position. */
+    private static CompletableFuture<FullHttpResponse> listAccounts(ApiRequest request) {
+        long position = request.getLong("position", 0, Long.MAX_VALUE, HexmoorClient.LATEST);
+        long firstAccount = 0;
+        String cursor = request.findString("cursor");
+        if (cursor != null) {
+            String[] parts = cursor.split("-", -1);
+            if (parts.length != 2) {
+                throw ApiRequest.createInvalid("cursor " + Texts.quote(cursor) + " is not the next_cursor of a page");
+            }
+            position = ApiRequest.parseLong("the cursor's position", parts[0], 0, Long.MAX_VALUE);
+            firstAccount = ApiRequest.parseLong("the cursor's account", parts[1], 0, Long.MAX_VALUE);
+        }
+        var call = request.client().listAccounts(request.getLedger(), position, firstAccount, getLimit(request));
+        return respondWithFields(call, (json, page) -> {
+            json.writeLongField("position", page.position());
+            json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
+            json.writeOptionalField(
+                    "next_cursor", page.nextAccount() < 0 ? null : page.position() + "-" + page.nextAccount());
+        });
+    }
+
+    private static CompletableFuture<FullHttpResponse> listLedgers(ApiRequest request) {
+        return respondWithFields(request.client().readTotals(), (json, ledgers) -> {
+            json.writeLongField("position", ledgers.getFirst().position());
+            json.writeArrayField("ledgers", ledgers, JsonOutput::writeLedgerTotals);
+        });
+    }
+
+    private static CompletableFuture<FullHttpResponse> readLedger(ApiRequest request) {
+        return respondWithValue(request.client().readTotals(request.getLedger()), JsonOutput::writeLedgerTotals);
+    }
+
+    private static CompletableFuture<FullHttpResponse> readLog(ApiRequest request) {
+        long firstPosition = request.getLong("from", 0, Long.MAX_VALUE, 1);
+        return respondWithFields(request.client().readLog(firstPosition, getLimit(request)), (json, page) -> {
+            json.writeArrayField("entries", page.entries(), JsonOutput::writeLogEntry);
+            json.writeLongField("next_position", page.nextPosition());
+        });
+    }
+
+    private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request) {
+        RequestJson.TokenRequest token = RequestJson.parseTokenRequest(request.body());
+        return respondWithValue(
+                request.client().createToken(token.principal(), token.role(), token.scope()), JsonOutput::writeToken);
+    }
+
+    private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {
+        return respondWithFields(
+                request.client().listTokens(),
+                (json, tokens) -> json.writeArrayField("tokens", tokens, JsonOutput::writeToken));
+    }
+
+    private static CompletableFuture<FullHttpResponse> revokeToken(ApiRequest request) {
+        return respondWithValue(request.client().revokeToken(request.getString("id")), JsonOutput::writeToken);
+    }
+
+    private static CompletableFuture<FullHttpResponse> readOpenApi() {
+        return CompletableFuture.completedFuture(
+                HttpResponses.createResponse(HttpResponseStatus.OK, JsonResponses.CONTENT_TYPE, OPENAPI));
+    }
+
+    private static int getLimit(ApiRequest request) {
+        return (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
+    }
+
+    private static byte[] loadResource(String name) {
+        try (InputStream stream = Objects.requireNonNull(ApiHandlers.class.getResourceAsStream(name), name)) {
+            return stream.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package com.hexmoor.server.http;
+
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.protocol.model.TransferId;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated request. A getter throws {@link HexmoorException} with invalid_request for a wrong value.
+ *
+ * @param parameters the path and query parameters by name
+ */
+record ApiRequest(HexmoorClient client, Map<String, String> parameters, byte[] body) {
+    static HexmoorException createInvalid(String message) {
+        return new HexmoorException(ResultCode.INVALID_REQUEST, message);
+    }
+
+    static long parseLong(String name, String text, long minimum, long maximum) {
+        try {
+            long value = Long.parseLong(text);
+            if (value >= minimum && value <= maximum) {
+                return value;
+            }
+        } catch (NumberFormatException _) {
+            // Reported below, like a value out of range.
+        }
+        throw createInvalid(
+                name + " must be an integer from " + minimum + " to " + maximum + ", but is " + Texts.quote(text));
+    }
+
+    @Nullable
+    String findString(String name) {
+        return parameters.get(name);
+    }
+
+    String getString(String name) {
+        return Objects.requireNonNull(parameters.get(name), name);
+    }
+
+    /** Returns the path's ledger code in canonical form, or throws unknown_ledger. */
+    String getLedger() {
+        return client.getLedgers().getCode(client.getLedgers().getIndex(getString("ledger")));
+    }
+
+    long getAccount() {
+        return parseLong("account", getString("account"), 0, Long.MAX_VALUE);
+    }
+
+    TransferId getId() {
+        try {
+            return TransferId.parse(getString("id"));
+        } catch (IllegalArgumentException e) {
+            throw createInvalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    long getLong(String name, long minimum, long maximum, long defaultValue) {
+        String text = findString(name);
+        return text == null ? defaultValue : parseLong(name, text, minimum, maximum);
+    }
+
+    @Nullable
+    Instant findTime(String name) {
+        String text = findString(name);
+        try {
+            // An offset's unescaped plus sign arrives as a space.
+            return text == null
+                    ? null
+                    : OffsetDateTime.parse(text.replace(' ', '+')).toInstant();
+        } catch (DateTimeParseException _) {
+            throw createInvalid(name + " must be an RFC 3339 time such as 2030-01-31T12:00:00Z, but is "
+                    + Texts.quote(getString(name)));
+        }
+    }
+}
