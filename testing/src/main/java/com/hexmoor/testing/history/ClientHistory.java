@@ -28,7 +28,7 @@ public final class ClientHistory {
 
     /** Call this before sending. Submissions with one connectionId must be sequenced in the order recorded. */
     public synchronized Submission recordSubmission(long connectionId, String principal, LedgerOperation operation) {
-        var submission = new Submission(new Submission.Content(principal, operation), connectionId, observedPosition);
+        var submission = new Submission(principal, operation, connectionId, observedPosition);
         submissions.add(submission);
         return submission;
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.history;
 
+import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Status;
@@ -8,17 +9,28 @@ import org.jspecify.annotations.Nullable;
 /** One operation that a client sent once, and the result that it got, if any. */
 public final class Submission {
     /** A principal's operation. The system treats two equal values as repeats of each other. */
-    record Content(String principal, LedgerOperation operation) {}
+    record Content(String principal, LedgerOperation operation) {
+        Content {
+            // An opening claims its account number for all principals.
+            principal = operation instanceof AccountOpening ? "" : principal;
+        }
+    }
 
+    private final String principal;
     private final Content content;
     private final long connectionId;
     private final long observedPosition;
     private volatile @Nullable Result result;
 
-    Submission(Content content, long connectionId, long observedPosition) {
-        this.content = content;
+    Submission(String principal, LedgerOperation operation, long connectionId, long observedPosition) {
+        this.principal = principal;
+        this.content = new Content(principal, operation);
         this.connectionId = connectionId;
         this.observedPosition = observedPosition;
+    }
+
+    String getPrincipal() {
+        return principal;
     }
 
     Content getContent() {

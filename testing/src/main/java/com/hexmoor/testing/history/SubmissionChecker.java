@@ -48,6 +48,10 @@ final class SubmissionChecker {
     private void checkAcknowledgement(Submission submission, Result result) {
         LogEntry entry = serial.getEntry(result.position(), submission);
         requireEqual(submission.getContent(), getContent(entry), "acknowledged means saved", submission::toString);
+        require(
+                result.duplicate() || entry.principal().equals(submission.getPrincipal()),
+                "the log records the principal",
+                () -> entry + " comes from " + submission);
         Result logged = entry.result();
         var expected = new Result(
                 logged.id(),
