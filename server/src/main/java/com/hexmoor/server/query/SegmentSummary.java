@@ -2,29 +2,22 @@ package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.HistoryScanner;
-import java.util.zip.CRC32C;
+import com.hexmoor.server.storage.HistorySummaryFile;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file that lists, for each account, the records of one history segment that changed its balance. It is derived
- * data: never synced, and built again when it is missing, damaged or of another version.
+ * Lists, for each account, the records of one history segment that changed its balance.
  *
  * <pre>
- * file:      a directory section, then block sections
- * section:   int length, int CRC32C, content
- * directory: version byte, varints of Bounds, for each block: varint first account, varint offset
- * block:     for each account: varint account delta, signed varint net amount, varint byte count, varint offset deltas
+ * root:  the varints of Bounds, then for each block: varint first account, varint file offset
+ * block: for each account: varint account delta, signed varint net amount, varint byte count, varint offset deltas
  * </pre>
  */
 final class SegmentSummary {
-    private static final int FORMAT_VERSION = 1;
     private static final int BLOCK_BYTES = 16 << 10;
-    private static final int SECTION_HEADER_BYTES = 8;
 
     /** The extent of a segment. firstPosition is that of its first applied operation, or 0 if it has none. */
     record Bounds(long firstPosition, long lastPosition, long lastTimeMillis) {}
@@ -47,17 +40,17 @@ final class SegmentSummary {
     private SegmentSummary() {}
 
     /** Returns null if file is not a valid summary. */
-    static @Nullable Postings findPostings(DiskFile file, long account) {
-        ByteReader directory = readSection(file, 0);
-        if (directory == null || directory.readByte() != FORMAT_VERSION) {
+    static @Nullable Postings findPostings(HistorySummaryFile file, long account) {
+        ByteReader directory = file.readRootBlock();
+        if (directory == null) {
             return null;
         }
         var bounds = new Bounds(directory.readVarint(), directory.readVarint(), directory.readVarint());
         long blockOffset = -1;
         while (directory.hasRemaining() && directory.readVarint() <= account) {
-            blockOffset = SECTION_HEADER_BYTES + directory.getArray().length + directory.readVarint();
+            blockOffset = directory.readVarint();
         }
-        ByteReader block = blockOffset < 0 ? new ByteReader() : readSection(file, blockOffset);
+        ByteReader block = blockOffset < 0 ? new ByteReader() : file.readBlock(blockOffset);
         if (block == null) {
             return null;
         }
@@ -74,11 +67,10 @@ final class SegmentSummary {
     }
 
     /** Writes the summary of segment, whose records must all be decided and written. */
-    static void build(HistoryScanner scanner, int ledger, long segment, DiskFile file) {
+    static void build(HistoryScanner scanner, int ledger, long segment, HistorySummaryFile file) {
         var summary = new SegmentSummary();
         summary.collectRows(scanner, ledger, segment);
-        ByteWriter content = summary.encode();
-        file.write(0, content.getArray(), 0, content.getLength());
+        summary.writeBlocks(file);
     }
 
     private void collectRows(HistoryScanner scanner, int ledger, long segment) {
@@ -111,12 +103,11 @@ final class SegmentSummary {
         amounts.addLong(amount);
     }
 
-    private ByteWriter encode() {
+    private void writeBlocks(HistorySummaryFile file) {
         long[] keys = accounts.toLongArray();
         int[] order = RadixSort.sortIndexes(keys, keys.length);
-        var directory = new ByteWriter().writeByte(FORMAT_VERSION);
+        var directory = new ByteWriter();
         directory.writeVarint(firstPosition).writeVarint(lastPosition).writeVarint(lastTimeMillis);
-        var blocks = new ByteWriter();
         var block = new ByteWriter();
         var offsetDeltas = new ByteWriter();
         long previousAccount = 0;
@@ -134,42 +125,17 @@ final class SegmentSummary {
                 }
             }
             if (block.isEmpty()) {
-                directory.writeVarint(account).writeVarint(blocks.getLength());
+                directory.writeVarint(account);
                 previousAccount = 0;
             }
             block.writeVarint(account - previousAccount).writeSignedVarint(netAmount);
             block.writeVarint(offsetDeltas.getLength()).writeBytes(offsetDeltas);
             previousAccount = account;
             if (block.getLength() >= BLOCK_BYTES || index == order.length) {
-                writeSection(block, blocks);
+                directory.writeVarint(file.appendBlock(block));
                 block.clear();
             }
         }
-        var content = new ByteWriter();
-        writeSection(directory, content);
-        return content.writeBytes(blocks);
-    }
-
-    private static void writeSection(ByteWriter content, ByteWriter out) {
-        out.writeInt(content.getLength()).writeInt(computeChecksum(content.getArray(), content.getLength()));
-        out.writeBytes(content);
-    }
-
-    private static @Nullable ByteReader readSection(DiskFile file, long fileOffset) {
-        var header = new byte[SECTION_HEADER_BYTES];
-        file.read(fileOffset, header, 0, header.length);
-        int length = Bytes.getInt(header, 0);
-        if (length <= 0 || fileOffset + header.length + length > file.getSize()) {
-            return null;
-        }
-        var content = new byte[length];
-        file.read(fileOffset + header.length, content, 0, length);
-        return computeChecksum(content, length) == Bytes.getInt(header, Integer.BYTES) ? new ByteReader(content) : null;
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        var crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+        file.appendRootBlock(directory);
     }
 }

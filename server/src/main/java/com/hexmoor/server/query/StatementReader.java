@@ -5,9 +5,9 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.HistoryScanner;
+import com.hexmoor.server.storage.HistorySummaryFile;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,7 @@ final class StatementReader {
     }
 
     private SegmentSummary.Postings loadPostings(long segment) {
-        try (DiskFile file = scanner.openSummary(segment)) {
+        try (HistorySummaryFile file = scanner.openSummary(segment)) {
             SegmentSummary.Postings postings = SegmentSummary.findPostings(file, query.account());
             if (postings == null) {
                 builtSummaryCount++;

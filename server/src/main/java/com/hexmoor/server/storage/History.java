@@ -40,6 +40,7 @@ public final class History {
     private final BackgroundQueue syncQueue;
     private final BackgroundQueue readQueue;
     private final long writeThresholdBytes;
+    private final long replayFromLocation;
 
     // writtenLocation <= handedLocation <= markLocation, and each is the end of a mark.
     private long markLocation;
@@ -74,6 +75,7 @@ public final class History {
      */
     public History(NodeRuntime runtime, String directory, long replayFromLocation) {
         this.runtime = runtime;
+        this.replayFromLocation = replayFromLocation;
         Settings settings = runtime.getCluster().settings();
         long memoryBytes = runtime.getMemoryBytes()
                 / Math.max(1, runtime.getSelf().ledgers().size());
@@ -167,6 +169,11 @@ public final class History {
         } else {
             into.parse(target, 0, files.read(location, target, 0, target.length));
             into.outcome = getCurrentOutcome(location, into.outcome);
+            if (location < replayFromLocation) {
+                // A crashed process may have left this outcome unsynced, and the caller will now rely on it.
+                files.adoptSegment(location);
+                files.adoptSegment(location + HistoryRecord.OUTCOME_END);
+            }
         }
     }
 
@@ -214,7 +221,7 @@ public final class History {
         startWrite();
     }
 
-    /** Like {@link #flush}, and also waits until that data is durable. */
+    /** Like {@link #flush}, and also waits until that data, and every outcome that has been read, is durable. */
     public void sync(Runnable onDurable) {
         flush(() -> startSync(onDurable));
     }

@@ -2,18 +2,17 @@ package com.hexmoor.server.storage;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.ToIntFunction;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +26,9 @@ final class HistoryFiles {
     private static final String SUMMARY_SUFFIX = ".summary";
     private static final long MAGIC = 0x5453_4948_5845_48L; // "HEXHIST"
     private static final int FORMAT_VERSION = 1;
-    /** The size of the header and of an index entry: three longs, their CRC32C, and padding. */
+    /** The size of the header and of an index entry: a checksummed block of three longs. */
     private static final int SLOT_BYTES = 32;
 
-    private static final int SLOT_CHECKSUM_OFFSET = 24;
     private static final int MAX_INTERVAL_BYTES = 64 << 10;
     private static final int MAX_HANDLES = 8;
 
@@ -54,6 +52,8 @@ final class HistoryFiles {
     private final long dataOffset;
     private final LinkedHashMap<Long, Handle> handles = new LinkedHashMap<>(4, 0.75f, true);
     private final List<Handle> unsyncedHandles = new ArrayList<>();
+    private final BitSet adoptedSegments = new BitSet();
+    private final List<Long> adoptedLocations = new ArrayList<>();
     private final Object syncLock = new Object();
     private boolean isDirectoryUnsynced;
     private boolean isClosed;
@@ -117,30 +117,49 @@ final class HistoryFiles {
         long location = interval * intervalBytes;
         var slot = new byte[SLOT_BYTES];
         readSegment(location, file -> file.read(getIndexOffset(location), slot, 0, SLOT_BYTES));
-        var in = new ByteReader(slot);
-        return isSlotValid(slot) ? new IndexEntry(in.readLong(), in.readLong(), in.readLong()) : null;
+        ByteReader in = decodeSlot(slot, location);
+        return in == null ? null : new IndexEntry(in.readLong(), in.readLong(), in.readLong());
     }
 
     void writeIndexEntry(IndexEntry entry) {
-        byte[] slot = encodeSlot(entry.location, entry.position, entry.timeMillis);
+        byte[] slot = encodeSlot(
+                entry.location, entry.position, entry.timeMillis, getInterval(entry.location) * intervalBytes);
         writeSegment(entry.location, getIndexOffset(entry.location), slot, 0, SLOT_BYTES);
+    }
+
+    /** Makes the next sync also cover what an earlier process wrote to the segment that contains location. */
+    synchronized void adoptSegment(long location) {
+        int segment = Math.toIntExact(location / segmentBytes);
+        if (!adoptedSegments.get(segment)) {
+            adoptedSegments.set(segment);
+            adoptedLocations.add(location);
+        }
     }
 
     /** Makes every completed write durable. */
     void sync() {
         synchronized (syncLock) {
             List<Handle> syncedHandles;
+            List<Long> syncedLocations;
             boolean syncsDirectory;
             synchronized (this) {
                 checkOpen();
                 syncedHandles = List.copyOf(unsyncedHandles);
                 unsyncedHandles.clear();
+                syncedLocations = List.copyOf(adoptedLocations);
+                adoptedLocations.clear();
                 syncsDirectory = isDirectoryUnsynced;
                 isDirectoryUnsynced = false;
             }
             for (Handle handle : syncedHandles) {
                 handle.file.sync();
                 release(handle);
+            }
+            for (long location : syncedLocations) {
+                readSegment(location, file -> {
+                    file.sync();
+                    return 0;
+                });
             }
             if (syncsDirectory) {
                 disk.syncDirectory(directory);
@@ -184,9 +203,10 @@ final class HistoryFiles {
     }
 
     /** Opens or creates the summary file of a segment. */
-    synchronized DiskFile openSummary(long segment) {
+    synchronized HistorySummaryFile openSummary(long segment) {
         checkOpen();
-        return disk.open(getPath(segment * segmentBytes, SUMMARY_SUFFIX));
+        String path = getPath(segment * segmentBytes, SUMMARY_SUFFIX);
+        return new HistorySummaryFile(disk.open(path), path);
     }
 
     synchronized void close() {
@@ -252,7 +272,7 @@ final class HistoryFiles {
         boolean exists = disk.exists(path);
         DiskFile file = disk.open(path);
         if (!exists) {
-            file.write(0, encodeSlot(MAGIC, FORMAT_VERSION, segmentBytes), 0, SLOT_BYTES);
+            file.write(0, encodeSlot(MAGIC, FORMAT_VERSION, segmentBytes, 0), 0, SLOT_BYTES);
             isDirectoryUnsynced = true;
         } else if (readSegmentBytes(file) != segmentBytes) {
             file.close();
@@ -282,8 +302,8 @@ final class HistoryFiles {
     private long readSegmentBytes(DiskFile file) {
         var slot = new byte[SLOT_BYTES];
         file.read(0, slot, 0, SLOT_BYTES);
-        var in = new ByteReader(slot);
-        if (!isSlotValid(slot) || in.readLong() != MAGIC) {
+        ByteReader in = decodeSlot(slot, 0);
+        if (in == null || in.readLong() != MAGIC) {
             return 0;
         }
         long version = in.readLong();
@@ -303,18 +323,21 @@ final class HistoryFiles {
         return directory + "/" + HexFormat.of().toHexDigits(startLocation, 12) + suffix;
     }
 
-    private static byte[] encodeSlot(long first, long second, long third) {
-        var out = new ByteWriter(SLOT_BYTES).writeLong(first).writeLong(second).writeLong(third);
-        return out.writeInt(computeSlotChecksum(out.getArray())).getArray();
+    /** The slot is valid only for location. */
+    private static byte[] encodeSlot(long first, long second, long third, long location) {
+        var out = new ByteWriter(SLOT_BYTES);
+        int offset = ChecksummedBlock.begin(out);
+        ChecksummedBlock.seal(out.writeLong(first).writeLong(second).writeLong(third), offset, location);
+        return out.getArray();
     }
 
-    private static boolean isSlotValid(byte[] slot) {
-        return Bytes.getInt(slot, SLOT_CHECKSUM_OFFSET) == computeSlotChecksum(slot);
-    }
-
-    private static int computeSlotChecksum(byte[] slot) {
-        var crc = new CRC32C();
-        crc.update(slot, 0, SLOT_CHECKSUM_OFFSET);
-        return (int) crc.getValue();
+    private @Nullable ByteReader decodeSlot(byte[] slot, long location) {
+        try {
+            ChecksummedBlock.verify(slot, 0, SLOT_BYTES, directory, location);
+            return new ByteReader()
+                    .wrap(slot, ChecksummedBlock.HEADER_BYTES, SLOT_BYTES - ChecksummedBlock.HEADER_BYTES);
+        } catch (CorruptDataException exception) {
+            return null;
+        }
     }
 }

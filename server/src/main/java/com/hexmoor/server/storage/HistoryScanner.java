@@ -1,7 +1,6 @@
 package com.hexmoor.server.storage;
 
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.HistoryFiles.IndexEntry;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +123,7 @@ public final class HistoryScanner {
     }
 
     /** Opens or creates a file for data derived from a full segment. Recovery deletes it if the segment is cut. */
-    public DiskFile openSummary(long segment) {
+    public HistorySummaryFile openSummary(long segment) {
         return files.openSummary(segment);
     }
 

@@ -1,0 +1,105 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.History;
+import com.hexmoor.server.wire.LogCursor;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongConsumer;
+
+/** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
+final class ModelReplica implements ReplicaView {
+    final ReplicaQueries queries;
+    int captureCount;
+    /** The position whose outcome is never stored, as after a flipped bit. */
+    long lostOutcomePosition;
+
+    private final ModelLog log;
+    private final int ledger;
+    private final History history;
+    private final Map<Long, Long> locations = new HashMap<>();
+    private long executedPosition;
+    private long decidedPosition;
+
+    ModelReplica(NodeRuntime runtime, ModelLog log, int ledger, QueryQueues queues) {
+        this.log = log;
+        this.ledger = ledger;
+        history = new History(runtime, "history-" + ledger, 0);
+        queries = new ReplicaQueries(runtime, this, queues);
+    }
+
+    void advance(long newExecutedPosition, long newDecidedPosition) {
+        while (executedPosition < newExecutedPosition) {
+            ModelLog.Item item = log.items.get((int) executedPosition++);
+            if (item.operation().findParticipant(ledger) >= 0) {
+                ByteWriter payload = item.encodePayload();
+                long location = history.reserve(payload.getLength());
+                history.write(location, item.position(), item.timeMillis(), payload.getArray(), 0, payload.getLength());
+                history.setAuxiliary(location, locations.getOrDefault(item.originalPosition(), item.auxiliary()));
+                locations.put(item.position(), location);
+            }
+            if (executedPosition % 37 == 0 || executedPosition == newExecutedPosition) {
+                history.appendMark(new LogCursor(executedPosition, 0));
+            }
+        }
+        while (decidedPosition < newDecidedPosition) {
+            ModelLog.Item item = log.items.get((int) decidedPosition++);
+            if (locations.containsKey(item.position()) && item.position() != lostOutcomePosition) {
+                history.setOutcome(locations.get(item.position()), item.outcome());
+            }
+        }
+    }
+
+    long doWork(long nowNanos) {
+        return Math.min(queries.doWork(nowNanos), history.doWork(nowNanos));
+    }
+
+    @Override
+    public int getLedger() {
+        return ledger;
+    }
+
+    @Override
+    public History getHistory() {
+        return history;
+    }
+
+    @Override
+    public long getExecutedPosition() {
+        return executedPosition;
+    }
+
+    @Override
+    public long getDecidedPosition() {
+        return decidedPosition;
+    }
+
+    /** The model's ids are the positions of their first use. */
+    @Override
+    public long findLocation(long principal, long idHigh, long idLow) {
+        return principal == ModelLog.PRINCIPAL ? locations.getOrDefault(idLow, -1L) : -1;
+    }
+
+    @Override
+    public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
+        var accounts =
+                new ArrayList<>(log.computeAccounts(ledger, executedPosition).values());
+        Collections.shuffle(accounts, new Random(++captureCount));
+        for (Reply.Account account : accounts) {
+            visitor.visitAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
+        }
+        onCaptured.accept(executedPosition);
+    }
+
+    @Override
+    public BigInteger getIssued() {
+        return log.computeTotal(ledger, executedPosition).issued();
+    }
+}

@@ -1,0 +1,153 @@
+package com.hexmoor.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries while replicas lag, stall, pause, crash or are damaged. */
+class QueryFaultsTest {
+    private static final int ITEM_COUNT = 500;
+
+    private final QueryCluster cluster = new QueryCluster(1, 1, ITEM_COUNT);
+    private final Scheduler scheduler = cluster.cluster.getScheduler();
+    private final ModelLog.Item transfer = cluster.log.items.stream()
+            .filter(item -> item.position() > 200 && item.operation().idLow == item.position())
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void pausedAndCrashedReplicasAreBypassedAndThenAvoided() {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        cluster.zones.get(0).pause();
+        cluster.zones.get(1).crash();
+        long startNanos = scheduler.getNowNanos();
+        checkFound(startLookup());
+        assertThat(scheduler.getNowNanos() - startNanos).isLessThan(300 * Scheduler.MILLISECOND);
+        startNanos = scheduler.getNowNanos();
+        checkFound(startLookup());
+        assertThat(scheduler.getNowNanos() - startNanos).isLessThan(50 * Scheduler.MILLISECOND);
+    }
+
+    @Test
+    void laggingReplicaGivesNoStaleAnswer() {
+        cluster.advanceAll(100, 100);
+        cluster.advanceZone(2, ITEM_COUNT, ITEM_COUNT);
+        checkFound(startLookup());
+    }
+
+    @Test
+    void lookupWaitsForItsOwnOutcome() {
+        cluster.advanceAll(ITEM_COUNT, transfer.position() - 1);
+        List<Reply> replies = startLookup();
+        scheduler.runFor(Scheduler.SECOND);
+        assertThat(replies).isEmpty();
+        cluster.advanceZone(1, ITEM_COUNT, transfer.position());
+        checkFound(replies);
+    }
+
+    @Test
+    void logStopsBeforeTheFirstUndecidedOperation() {
+        cluster.advanceAll(ITEM_COUNT, 120);
+        var page = (Reply.Records) cluster.awaitReply(startLogPage(101));
+        assertThat(page.page().getRecordCount()).isEqualTo(20);
+        checkFailure(startLogPage(121), ErrorCode.TIMEOUT);
+    }
+
+    @Test
+    void slowQueryRunsOnOneReplica() {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        cluster.zones.getFirst().setTaskDelayNanos(500 * Scheduler.MILLISECOND);
+        long startNanos = scheduler.getNowNanos();
+        assertThat(cluster.awaitReply(startTotals(""))).isInstanceOf(Reply.Totals.class);
+        assertThat(scheduler.getNowNanos() - startNanos).isGreaterThan(200 * Scheduler.MILLISECOND);
+        assertThat(cluster.replicas)
+                .extracting(zone -> zone.getFirst().captureCount)
+                .containsExactly(1, 0, 0);
+    }
+
+    @Test
+    void namedNodeIsNeverSubstituted() {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        String nodeId = cluster.zones.get(2).getConfig().id();
+        assertThat(cluster.awaitReply(startTotals(nodeId))).isInstanceOf(Reply.Totals.class);
+        assertThat(cluster.replicas)
+                .extracting(zone -> zone.getFirst().captureCount)
+                .containsExactly(0, 0, 1);
+        cluster.zones.get(2).crash();
+        checkFailure(startTotals(nodeId), ErrorCode.LEDGER_UNAVAILABLE);
+        checkFailure(startTotals("relay-0"), ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void lostLedgerIsReportedAsUnavailable() {
+        cluster.zones.forEach(SimulatedMachine::crash);
+        checkFailure(startLookup(), ErrorCode.LEDGER_UNAVAILABLE);
+    }
+
+    @Test
+    void floodIsRefusedAndTheRestAnswered() {
+        String nodeId = cluster.zones.getFirst().getConfig().id();
+        List<List<Reply>> calls =
+                Stream.generate(() -> startTotals(nodeId)).limit(300).toList();
+        checkFailure(calls.getLast(), ErrorCode.OVERLOADED);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        assertThat(calls.stream().map(cluster::awaitReply).filter(Reply.Totals.class::isInstance))
+                .hasSize(256);
+        assertThat(cluster.replicas.getFirst().getFirst().captureCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostOutcomeIsCorruptionAndAnotherReplicaAnswers(boolean readsLog) {
+        var failures = new ArrayList<Throwable>();
+        cluster.zones.getFirst().setFailureHandler(failures::add);
+        cluster.replicas.getFirst().getFirst().lostOutcomePosition = transfer.position();
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        checkFound(readsLog ? startLogPage(transfer.position()) : startLookup());
+        assertThat(failures).singleElement().isInstanceOf(CorruptDataException.class);
+    }
+
+    private List<Reply> startLookup() {
+        var request = new Request.LookupTransfer(ITEM_COUNT, 0, 0, transfer.position(), "");
+        return cluster.startCall((deadline, onReply) ->
+                cluster.service.lookupTransfer(ITEM_COUNT, request, ModelLog.PRINCIPAL, deadline, onReply));
+    }
+
+    private List<Reply> startLogPage(long fromPosition) {
+        var request = new Request.ReadLog(fromPosition, 100);
+        return cluster.startCall(
+                (deadline, onReply) -> cluster.service.readLog(ITEM_COUNT, request, deadline, onReply));
+    }
+
+    private List<Reply> startTotals(String nodeId) {
+        var request = new Request.ReadTotals(300, 0, nodeId);
+        return cluster.startCall((deadline, onReply) -> cluster.service.readTotals(300, request, deadline, onReply));
+    }
+
+    private void checkFound(List<Reply> replies) {
+        RecordPage.Cursor cursor =
+                ((Reply.Records) cluster.awaitReply(replies)).page().openCursor();
+        assertThat(cursor.readNext()).isTrue();
+        assertThat(cursor.getPosition()).isEqualTo(transfer.position());
+        assertThat(cursor.getOutcome()).isEqualTo(transfer.outcome());
+    }
+
+    private void checkFailure(List<Reply> replies, ErrorCode expectedCode) {
+        assertThat(cluster.awaitReply(replies))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+    }
+}

@@ -1,0 +1,166 @@
+package com.hexmoor.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** A history on a simulated disk, with a list of what it should hold. */
+final class HistoryModel {
+    static final String DIRECTORY = "USD/history";
+
+    /** An expected record. durableOutcome is what a completed sync has covered. */
+    static final class Entry {
+        long location;
+        long position;
+        long timeMillis;
+        long auxiliary;
+        byte[] payload;
+        int outcome;
+        int durableOutcome;
+        Entry original;
+    }
+
+    final ComponentHarness harness;
+    final Random random;
+    final List<Entry> entries = new ArrayList<>();
+    History history;
+    long position;
+    long durableLocation;
+
+    private final List<Entry> undecided = new ArrayList<>();
+
+    HistoryModel(long seed) {
+        random = new Random(seed);
+        harness = new ComponentHarness(
+                seed,
+                Map.of(
+                        "history_segment_bytes", Integer.toString(4096 << random.nextInt(5)),
+                        "history_page_bytes", Integer.toString(4096 << random.nextInt(3))));
+        open(0);
+    }
+
+    void open(long replayFromLocation) {
+        history = new History(harness.getRuntime(), DIRECTORY, replayFromLocation);
+        harness.setWork(history::doWork);
+    }
+
+    /** Appends recordCount records and a mark, leaving some undecided. */
+    void appendSlice(int recordCount) {
+        for (int index = 0; index < recordCount; index++) {
+            var entry = new Entry();
+            entry.position = position += 1 + random.nextInt(3);
+            entry.timeMillis = 1_800_000_000_000L + position / 7;
+            entry.payload = new byte[random.nextInt(20) == 0 ? random.nextInt(1, 2570) : random.nextInt(1, 60)];
+            random.nextBytes(entry.payload);
+            entry.location = history.reserve(entry.payload.length);
+            history.write(entry.location, entry.position, entry.timeMillis, entry.payload, 0, entry.payload.length);
+            if (!entries.isEmpty() && random.nextInt(10) == 0) {
+                entry.original = entries.get(random.nextInt(entries.size()));
+                entry.auxiliary = entry.original.location;
+                history.setAuxiliary(entry.location, entry.auxiliary);
+            }
+            entries.add(entry);
+            if (random.nextInt(4) == 0) {
+                undecided.add(entry);
+            } else {
+                decide(entry);
+            }
+        }
+        position += recordCount == 0 ? 1 : random.nextInt(2);
+        history.appendMark(new LogCursor(position, ~position));
+    }
+
+    void runRandomSteps(int stepCount) {
+        for (int step = 0; step < stepCount && harness.getMachine().isActive(); step++) {
+            switch (random.nextInt(8)) {
+                case 0, 1, 2 -> appendSlice(random.nextInt(4) == 0 ? 0 : random.nextInt(60));
+                case 3, 4 -> {
+                    for (int count = random.nextInt(20); count > 0 && !undecided.isEmpty(); count--) {
+                        decide(undecided.remove(random.nextInt(undecided.size())));
+                    }
+                }
+                case 5 -> startSync(() -> {});
+                default -> harness.runFor(random.nextLong(1L << random.nextInt(10, 29)));
+            }
+        }
+    }
+
+    void startSync(Runnable onDurable) {
+        long location = history.getEndLocation();
+        List<Entry> decided = entries.stream()
+                .filter(entry -> entry.outcome != entry.durableOutcome)
+                .toList();
+        history.sync(() -> {
+            durableLocation = location;
+            decided.forEach(entry -> entry.durableOutcome = entry.outcome);
+            onDurable.run();
+        });
+    }
+
+    void sync() {
+        this.<Boolean>await(onResult -> startSync(() -> onResult.accept(true)));
+    }
+
+    /** Opens the history after a restart, checks that only unsynced data is lost, and forgets that data. */
+    void recover() {
+        open(durableLocation);
+        assertThat(history.getEndLocation()).isGreaterThanOrEqualTo(durableLocation);
+        entries.removeIf(entry -> entry.location >= history.getEndLocation());
+        undecided.clear();
+        var record = new HistoryRecord();
+        for (Entry entry : entries) {
+            history.read(entry.location, record);
+            assertThat(record.outcome).isIn(entry.outcome, entry.durableOutcome);
+            entry.outcome = record.outcome;
+            if (entry.outcome == Outcome.UNDECIDED) {
+                undecided.add(entry);
+            }
+        }
+    }
+
+    <T> T await(Consumer<Consumer<T>> call) {
+        var results = new ArrayList<T>();
+        call.accept(results::add);
+        harness.runUntil(() -> !results.isEmpty());
+        return results.getFirst();
+    }
+
+    /** Checks that bytes hold the entries from firstIndex on and end with a mark, and returns the next index. */
+    int checkRecords(byte[] bytes, int firstIndex) {
+        var record = new HistoryRecord();
+        int index = firstIndex;
+        for (int offset = 0; offset < bytes.length; ) {
+            offset = record.parse(bytes, offset);
+            if (record.isMark()) {
+                assertThat(record.getCursor().checksum()).isEqualTo(~record.position);
+            } else {
+                checkRecord(record, entries.get(index++));
+            }
+        }
+        assertThat(bytes.length == 0 || record.isMark()).isTrue();
+        return index;
+    }
+
+    static void checkRecord(HistoryRecord record, Entry expected) {
+        assertThat(new long[] {record.position, record.timeMillis, record.outcome, record.auxiliary})
+                .isEqualTo(new long[] {expected.position, expected.timeMillis, expected.outcome, expected.auxiliary});
+        assertThat(Arrays.copyOfRange(record.bytes, record.payloadOffset, record.payloadOffset + record.payloadLength))
+                .isEqualTo(expected.payload);
+    }
+
+    private void decide(Entry entry) {
+        int outcome = entry.position % 3 == 0
+                ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) entry.position % 64)
+                : Outcome.COMMITTED;
+        entry.outcome = entry.original == null ? outcome : Outcome.markDuplicate(outcome);
+        history.setOutcome(entry.location, entry.outcome);
+    }
+}
