@@ -146,7 +146,7 @@ final class Dispatcher {
     private void scheduleTick() {
         if (!isTickScheduled && session.hasPendingCalls()) {
             isTickScheduled = true;
-            var unused = executor.schedule(this::runTick, GatewayConnector.TICK_MILLIS, TimeUnit.MILLISECONDS);
+            executor.schedule(this::runTick, GatewayConnector.TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

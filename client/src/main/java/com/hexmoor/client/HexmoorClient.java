@@ -24,6 +24,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.StatementPage;
 import com.hexmoor.protocol.model.StatementQuery;
 import com.hexmoor.protocol.model.TransferId;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,8 +64,14 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Connects to some gateway, or throws {@link HexmoorException} if none is reachable or accepts the token. */
     public static HexmoorClient connect(ClientConfig config, ClientOptions options) {
-        TlsTransport transport = new TlsTransport(config);
+        TlsTransport transport = new TlsTransport(config, null);
         return await(connect(transport, transport.getEventLoop(), config.token(), options));
+    }
+
+    /** Connects on an NIO eventLoop that several clients may share. Closing the client leaves it running. */
+    public static CompletableFuture<HexmoorClient> connectAsync(
+            ClientConfig config, ClientOptions options, EventLoop eventLoop) {
+        return connect(new TlsTransport(config, eventLoop), eventLoop, config.token(), options);
     }
 
     /** Connects over a custom transport that runs on executor. */

@@ -27,19 +27,26 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Length-prefixed frames over TLS, with host name verification, on one I/O thread that it owns. */
+/** Length-prefixed frames over TLS, with host name verification, on one I/O thread. */
 final class TlsTransport implements GatewayTransport {
     private static final int MAX_FRAME_BYTES = 64 << 20;
 
     private final List<String> endpoints;
     private final SslContext tlsContext;
     private final EventLoop eventLoop;
+    private final boolean ownsEventLoop;
 
-    TlsTransport(ClientConfig config) {
+    /** Uses sharedEventLoop, or if it is null a thread that ends with this transport. */
+    TlsTransport(ClientConfig config, @Nullable EventLoop sharedEventLoop) {
         endpoints = config.endpoints();
         tlsContext = createTlsContext(config.caFile());
+        ownsEventLoop = sharedEventLoop == null;
+        eventLoop = sharedEventLoop == null ? createEventLoop() : sharedEventLoop;
+    }
+
+    private static EventLoop createEventLoop() {
         var threads = new DefaultThreadFactory("hexmoor-client", true);
-        eventLoop = new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
+        return new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
     }
 
     private static SslContext createTlsContext(@Nullable Path caFile) {
@@ -88,7 +95,9 @@ final class TlsTransport implements GatewayTransport {
 
     @Override
     public void close() {
-        var unused = eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (ownsEventLoop) {
+            eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
     }
 
     private static String describeError(Throwable error) {
@@ -104,7 +113,7 @@ final class TlsTransport implements GatewayTransport {
         public void send(ByteWriter frame) {
             ByteBuf buffer = channel.alloc().buffer(Integer.BYTES + frame.getLength());
             buffer.writeInt(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
-            var unused = channel.write(buffer);
+            channel.write(buffer);
         }
 
         @Override
@@ -114,7 +123,7 @@ final class TlsTransport implements GatewayTransport {
 
         @Override
         public void close() {
-            var unused = channel.close();
+            channel.close();
         }
     }
 

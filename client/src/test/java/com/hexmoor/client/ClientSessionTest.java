@@ -1,0 +1,268 @@
+package com.hexmoor.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Retries, failover and deadlines, on a manual clock. */
+class ClientSessionTest implements ResultListener {
+    private static final int TIMEOUT_MILLIS = 2000;
+
+    private final Map<Long, ResultCode> results = new TreeMap<>();
+    private FakeGateways gateways;
+    private ClientSession session;
+    private long nowNanos;
+
+    @Test
+    void resendsUnansweredOperationsInOrderAfterConnectionLoss() {
+        FakeGateways.Link first = connect(2, true);
+        submit(1, 2, 3);
+        submit(4, 5);
+        first.sendCommit(2);
+        first.listener.onClosed("reset");
+        submit(6);
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+
+        assertThat(second.gateway).isEqualTo(1);
+        assertThat(second.receivedIds).containsExactly(1L, 3L, 4L, 5L, 6L);
+        second.receivedIds.forEach(second::sendCommit);
+        assertThat(results).hasSize(6).allSatisfy((id, code) -> assertThat(code).isEqualTo(ResultCode.COMMITTED));
+        assertThat(session.getHighestPosition()).isEqualTo(6);
+        assertThat(session.hasPendingCalls()).isFalse();
+    }
+
+    @Test
+    void leavesPausedGatewayAndIgnoresItsLateResults() {
+        FakeGateways.Link paused = connect(2, true);
+        submit(1);
+        advanceTime(750, false);
+        paused.sendError(1, ErrorCode.FORBIDDEN);
+
+        assertThat(paused.isClosed).isTrue();
+        assertThat(results).isEmpty();
+        assertThat(gateways.getLastLink().sendWelcome().receivedIds).containsExactly(1L);
+    }
+
+    @Test
+    void keepsGatewayThatAnswersPings() {
+        FakeGateways.Link link = connect(2, true);
+        submit(1);
+        advanceTime(1900, true);
+
+        assertThat(gateways.links).containsExactly(link);
+        assertThat(link.receivedIds).containsExactly(1L);
+    }
+
+    @Test
+    void hedgesHandshakeWithPausedGateway() {
+        startSession(2, true);
+        advanceTime(750, false);
+        gateways.getLastLink().sendWelcome();
+
+        assertThat(session.getFirstConnection()).isCompleted();
+        assertThat(gateways.links).extracting(link -> link.isClosed).containsExactly(true, false);
+    }
+
+    @Test
+    void reportsUnknownWhenEarlierAttemptMayHaveBeenSequenced() {
+        FakeGateways.Link first = connect(2, false);
+        submit(1, 2, 3);
+        first.listener.onClosed("reset");
+        submit(4);
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+        second.sendError(1, ErrorCode.FORBIDDEN);
+        second.sendError(2, ErrorCode.OVERLOADED);
+        second.sendError(3, ErrorCode.UNBALANCED_LEGS);
+        second.sendError(4, ErrorCode.OVERLOADED);
+        advanceTime(TIMEOUT_MILLIS + 300, true);
+
+        assertThat(second.receivedIds).containsExactly(1L, 2L, 3L, 4L, 2L);
+        assertThat(results.values())
+                .containsExactly(
+                        ResultCode.TIMEOUT, ResultCode.TIMEOUT, ResultCode.UNBALANCED_LEGS, ResultCode.OVERLOADED);
+    }
+
+    @Test
+    void reportsRefusalWhenEveryAttemptWasRefused() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1);
+        for (int refusedCount = 0; results.isEmpty(); advanceTime(GatewayConnector.TICK_MILLIS, true)) {
+            if (link.receivedIds.size() > refusedCount) {
+                refusedCount++;
+                link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+            }
+        }
+
+        assertThat(results).containsExactly(entry(1L, ResultCode.LEDGER_UNAVAILABLE));
+        assertThat(link.receivedIds).hasSizeBetween(5, 12);
+    }
+
+    @Test
+    void refusesOperationThatWasNeverSent() {
+        connect(1, true).listener.onClosed("reset");
+        submit(1);
+        advanceTime(TIMEOUT_MILLIS, false);
+
+        assertThat(results).containsExactly(entry(1L, ResultCode.GATEWAY_UNAVAILABLE));
+    }
+
+    @Test
+    void holdsNewOperationsBehindThoseRefusedForLackOfSequencer() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1);
+        link.sendError(1, ErrorCode.SEQUENCER_UNAVAILABLE);
+        submit(2);
+        advanceTime(100, true);
+
+        assertThat(link.receivedIds).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void doesNotHoldOtherOperationsBehindUnavailableLedger() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1);
+        link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        submit(2);
+
+        assertThat(link.receivedIds).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void leavesGatewayThatReachesNoSequencer() {
+        FakeGateways.Link link = connect(2, true);
+        advanceTime(1000, true);
+        submit(1);
+        link.sendError(1, ErrorCode.SEQUENCER_UNAVAILABLE);
+        advanceTime(100, true);
+
+        assertThat(gateways.getLastLink().gateway).isEqualTo(1);
+        assertThat(gateways.getLastLink().sendWelcome().receivedIds).containsExactly(1L);
+    }
+
+    @Test
+    void correlatesResultsAfterCompaction() {
+        FakeGateways.Link first = connect(2, true);
+        submit(LongStream.rangeClosed(1, 100).toArray());
+        LongStream.rangeClosed(1, 100)
+                .filter(id -> id != 7 && id != 8 && id != 90)
+                .forEach(first::sendCommit);
+        advanceTime(50, true);
+        first.sendCommit(8);
+        first.listener.onClosed("reset");
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+
+        assertThat(second.receivedIds).containsExactly(7L, 90L);
+        second.sendCommit(90);
+        assertThat(results).hasSize(99).doesNotContainKey(7L);
+    }
+
+    @Test
+    void repeatsReadButNotTokenCreationAfterConnectionLoss() {
+        FakeGateways.Link first = connect(2, true);
+        CompletableFuture<Reply> read = sendRequest(new Request.ReadPosition());
+        CompletableFuture<Reply> creation = sendRequest(new Request.CreateToken("member", TokenRole.READ, List.of()));
+        first.listener.onClosed("reset");
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+        second.sendReply(0, new Reply.Position(42));
+
+        assertThat(second.requests).hasSize(1);
+        assertThat(read).isCompletedWithValue(new Reply.Position(42));
+        assertThat(session.getHighestPosition()).isEqualTo(42);
+        assertFailure(creation, ResultCode.TIMEOUT);
+    }
+
+    @Test
+    void reportsInvalidTokenInsteadOfUnreachableGateway() {
+        startSession(2, true);
+        gateways.getLastLink().sendGoodbye(ErrorCode.UNAUTHENTICATED);
+        gateways.getLastLink().listener.onClosed("connection refused");
+
+        assertFailure(session.getFirstConnection(), ResultCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void completesPendingOperationsOnClose() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1, 2);
+        link.sendError(2, ErrorCode.OVERLOADED);
+        session.close();
+
+        assertThat(results.values()).containsExactly(ResultCode.TIMEOUT, ResultCode.OVERLOADED);
+        assertThat(link.isClosed).isTrue();
+    }
+
+    @Override
+    public void onOutcome(long tag, int outcome, long position, long timeMillis) {
+        onFailure(tag, ResultCode.fromOutcome(outcome), "");
+    }
+
+    @Override
+    public void onFailure(long tag, ResultCode code, String message) {
+        assertThat(results.put(tag, code)).as("earlier result of id %d", tag).isNull();
+    }
+
+    private static void assertFailure(CompletableFuture<?> future, ResultCode expected) {
+        assertThat(future).isDone();
+        assertThatThrownBy(() -> HexmoorClient.await(future))
+                .isInstanceOfSatisfying(
+                        HexmoorException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expected));
+    }
+
+    private void startSession(int gatewayCount, boolean retryRefusals) {
+        gateways = new FakeGateways(gatewayCount);
+        ClientOptions options = ClientOptions.DEFAULTS.withRetryRefusals(retryRefusals);
+        session = new ClientSession(gateways, "token", options, 0, new MemoryBudget(Long.MAX_VALUE), () -> nowNanos);
+        session.flush();
+    }
+
+    private FakeGateways.Link connect(int gatewayCount, boolean retryRefusals) {
+        startSession(gatewayCount, retryRefusals);
+        return gateways.getLastLink().sendWelcome();
+    }
+
+    private void submit(long... ids) {
+        var batch = new OperationBatch();
+        for (long id : ids) {
+            batch.add(new Operation().resetTransfer(0, id).addLeg(0, 1, -1).addLeg(0, 2, 1), id);
+        }
+        session.addBatch(new PendingBatch(batch, this, createSchedule()));
+        session.flush();
+    }
+
+    private CompletableFuture<Reply> sendRequest(Request request) {
+        var pending = new PendingRequest(request, createSchedule());
+        session.addRequest(pending);
+        session.flush();
+        return pending.future;
+    }
+
+    private RetrySchedule createSchedule() {
+        return new RetrySchedule(nowNanos, TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+    }
+
+    private void advanceTime(int millis, boolean answersPings) {
+        for (int elapsed = 0; elapsed < millis; elapsed += GatewayConnector.TICK_MILLIS) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(GatewayConnector.TICK_MILLIS);
+            session.onTick();
+            if (answersPings) {
+                gateways.getLastLink().answerPings();
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package com.hexmoor.protocol.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransferIdTest {
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0",
+        "007, 7",
+        "18446744073709551615, 18446744073709551615",
+        "18446744073709551616, 00000000-0000-0001-0000-000000000000",
+        "340282366920938463463374607431768211455, ffffffff-ffff-ffff-ffff-ffffffffffff",
+        "00000000-0000-0000-0000-00000000002a, 42",
+        "6F1C2A9E-3B7D-4C55-9A01-5D2E8F7B1C44, 6f1c2a9e-3b7d-4c55-9a01-5d2e8f7b1c44"
+    })
+    void printsDecimalBelow64BitsAndUuidOtherwise(String text, String expected) {
+        assertThat(TransferId.parse(text)).hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "-1",
+                "+1",
+                "1.0",
+                "1-2-3-4-5",
+                "340282366920938463463374607431768211456",
+                "+f1c2a9e-3b7d-4c55-9a01-5d2e8f7b1c44"
+            })
+    void refusesOtherText(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> TransferId.parse(text));
+    }
+}
