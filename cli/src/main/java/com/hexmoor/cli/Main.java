@@ -1,5 +1,10 @@
 package com.hexmoor.cli;
 
+import com.hexmoor.cli.cluster.ClusterCommand;
+import com.hexmoor.cli.cluster.InitCommand;
+import com.hexmoor.cli.cluster.NodeCommand;
+import com.hexmoor.cli.cluster.ReplaceCommand;
+import com.hexmoor.cli.cluster.StatusCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -16,7 +21,13 @@ import picocli.CommandLine.ScopeType;
         name = "hexmoor",
         description = "A deterministic, replicated multi-ledger transaction engine.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {})
+        subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            ReplaceCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+        })
 public final class Main {
     @Option(
             names = {"-d", "--directory"},

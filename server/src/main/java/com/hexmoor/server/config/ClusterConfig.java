@@ -13,6 +13,22 @@ public record ClusterConfig(
         UUID clusterId, List<String> ledgers, List<NodeConfig> nodes, String adminTokenHash, Settings settings) {
     public static final int ZONE_COUNT = 3;
 
+    /** Returns the node with id, or throws IllegalArgumentException. */
+    public NodeConfig getNode(String id) {
+        return nodes.stream()
+                .filter(node -> node.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id " + id));
+    }
+
+    public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+        return new ClusterConfig(clusterId, ledgers, List.copyOf(newNodes), adminTokenHash, settings);
+    }
+
+    public ClusterConfig withSettings(Settings newSettings) {
+        return new ClusterConfig(clusterId, ledgers, nodes, adminTokenHash, newSettings);
+    }
+
     /** Returns the nodes that have role, in index order. */
     public List<NodeConfig> findNodes(Role role) {
         return nodes.stream().filter(node -> node.role() == role).toList();

@@ -42,7 +42,20 @@ public final class LedgerLists {
         return normalized;
     }
 
-    public static String normalizeCode(String code) {
+    /** Returns the ascending indexes in ledgers of codes. */
+    public static List<Integer> findIndexes(List<String> codes, List<String> ledgers) {
+        List<Integer> indexes = new ArrayList<>();
+        for (String code : codes) {
+            int index = ledgers.indexOf(normalizeCode(code));
+            if (index < 0) {
+                throw new IllegalArgumentException("ledger " + code + " is not one of the cluster's ledgers");
+            }
+            indexes.add(index);
+        }
+        return indexes.stream().sorted().toList();
+    }
+
+    private static String normalizeCode(String code) {
         if (!CODE.matcher(code.strip()).matches()) {
             throw new IllegalArgumentException("ledger code \"" + code + "\" must be 3 to 12 letters and digits");
         }

@@ -1,6 +1,7 @@
 package com.hexmoor.server.config;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One node of the cluster.
@@ -21,4 +22,29 @@ public record NodeConfig(
         int port,
         int httpPort,
         int clientPort,
-        List<Integer> ledgers) {}
+        List<Integer> ledgers) {
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|::1");
+
+    public List<Integer> getPorts() {
+        return role == Role.GATEWAY ? List.of(port, httpPort, clientPort) : List.of(port, httpPort);
+    }
+
+    /** Returns this node at newHost, with consecutive ports from firstPort. */
+    public NodeConfig withAddress(String newHost, int firstPort) {
+        int newClientPort = role == Role.GATEWAY ? firstPort + 2 : 0;
+        return new NodeConfig(index, id, role, zone, newHost, firstPort, firstPort + 1, newClientPort, ledgers);
+    }
+
+    /** Returns whether the node listens only on loopback. This never depends on name resolution. */
+    public boolean isLoopback() {
+        return LOOPBACK_HOST.matcher(host).matches();
+    }
+
+    public String formatAddress(int onPort) {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + onPort;
+    }
+
+    public String getHttpUrl() {
+        return (isLoopback() ? "http://" : "https://") + formatAddress(httpPort);
+    }
+}

@@ -1,6 +1,7 @@
 package com.hexmoor.server.process;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -8,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** Builders of complete HTTP responses. */
 public final class HttpResponses {
@@ -21,15 +23,22 @@ public final class HttpResponses {
 
     /** Returns an RFC 9457 problem document. */
     public static FullHttpResponse createProblem(HttpResponseStatus status, String detail) {
-        String body = JsonNodeFactory.instance
+        return createProblem(status, detail, null);
+    }
+
+    /** Returns a problem document with the extension member "code", unless code is null. */
+    public static FullHttpResponse createProblem(HttpResponseStatus status, String detail, @Nullable String code) {
+        ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
                 .put("type", "about:blank")
                 .put("title", status.reasonPhrase())
                 .put("status", status.code())
-                .put("detail", detail)
-                .toString();
-        FullHttpResponse response =
-                createResponse(status, "application/problem+json", body.getBytes(StandardCharsets.UTF_8));
+                .put("detail", detail);
+        if (code != null) {
+            body.put("code", code);
+        }
+        FullHttpResponse response = createResponse(
+                status, "application/problem+json", body.toString().getBytes(StandardCharsets.UTF_8));
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }

@@ -1,0 +1,97 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerLists;
+import com.hexmoor.server.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses lines of the form {@code HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID]}; # starts a comment. */
+final class HostsFile {
+    private static final Pattern FIELD = Pattern.compile("[^\\s,;\uFEFF]+");
+
+    /** One line, which describes one node if it has a role. */
+    record Entry(
+            String host,
+            @Nullable Role role,
+            @Nullable Integer zone,
+            int coreCount,
+            List<String> ledgers,
+            @Nullable String id) {}
+
+    private HostsFile() {}
+
+    static List<Entry> read(Path file) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        List<String> lines = Files.readAllLines(file);
+        for (int index = 0; index < lines.size(); index++) {
+            List<String> fields = FIELD.matcher(lines.get(index).replaceFirst("#.*", ""))
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
+            try {
+                boolean isHeader =
+                        entries.isEmpty() && fields.size() > 1 && fields.get(1).equalsIgnoreCase("role");
+                if (!fields.isEmpty() && !isHeader) {
+                    entries.add(parseEntry(fields));
+                }
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(file + " line " + (index + 1) + ": " + e.getMessage(), e);
+            }
+        }
+        return entries;
+    }
+
+    private static Entry parseEntry(List<String> fields) {
+        Role role = null;
+        Integer zone = null;
+        int coreCount = 1;
+        String id = null;
+        List<String> ledgers = new ArrayList<>();
+        String key = "";
+        for (String field : fields.subList(1, fields.size())) {
+            int separator = field.indexOf('=');
+            String value = field.substring(separator + 1);
+            if (separator >= 0) {
+                key = field.substring(0, separator).toLowerCase(Locale.ROOT);
+            } else if (!key.equals("ledgers")) {
+                key = role == null ? "role" : zone == null ? "zone" : "";
+            }
+            switch (key) {
+                case "role" -> role = Role.parse(value);
+                case "zone" -> zone = parseInteger(key, value, 0, ClusterConfig.ZONE_COUNT - 1);
+                case "cores" -> coreCount = parseInteger(key, value, 1, 4096);
+                case "ledgers" -> ledgers.add(value);
+                case "id" -> id = value;
+                default ->
+                    throw new IllegalArgumentException("unexpected \"" + field
+                            + "\"; expected HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID]");
+            }
+        }
+        if (role == null && fields.size() > 1) {
+            throw new IllegalArgumentException("a line with options needs a role");
+        }
+        return new Entry(
+                fields.getFirst(),
+                role,
+                zone,
+                coreCount,
+                ledgers.isEmpty() ? List.of() : LedgerLists.normalize(ledgers),
+                id);
+    }
+
+    private static int parseInteger(String name, String text, int min, int max) {
+        int value = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : -1;
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(name + " is \"" + text + "\" but must be " + min + " to " + max);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,61 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.LedgerLists;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.process.ClusterInitializer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Writes the configuration of a cluster of several machines. */
+@Command(
+        name = "init",
+        description =
+                "Write cluster.toml, keys and client.toml for a list of machines, and print each node's id and host.")
+public final class InitCommand implements Callable<Integer> {
+    private static final int DEFAULT_LEDGER_COUNT = 40;
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClusterDirectory directory;
+
+    @Mixin
+    ClusterOptions options;
+
+    @Option(
+            names = "--hosts",
+            required = true,
+            paramLabel = "FILE",
+            description = "Lines of HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID].")
+    Path hostsFile;
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The first port on each host (default: 7400).")
+    int basePort = 7400;
+
+    @Override
+    public Integer call() throws IOException {
+        List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
+        List<NodeConfig> nodes = HostPlanner.planNodes(HostsFile.read(hostsFile), ledgers, basePort);
+        ClusterInitializer.initialize(
+                new ClusterFiles(directory.getPath()),
+                (clusterId, tokenHash) ->
+                        new ClusterConfig(clusterId, ledgers, nodes, tokenHash, options.createSettings()));
+        nodes.forEach(node -> command.commandLine().getOut().println(node.id() + " " + node.host()));
+        command.commandLine()
+                .getErr()
+                .println("wrote " + directory.getPath()
+                        + "; give each host cluster.toml, ca.pem and its own keys/ID.pem");
+        return 0;
+    }
+}

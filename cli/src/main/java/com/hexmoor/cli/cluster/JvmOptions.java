@@ -1,0 +1,89 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.config.NodeConfig;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses a node's JVM options from its role and from the nodes that share its machine; see journal/jvm-settings.md. */
+final class JvmOptions {
+    private static final long MEBIBYTE = 1 << 20;
+
+    /** A sequencer, relay or gateway counts like a replica with this share of all traffic. */
+    private static final double INFRASTRUCTURE_WEIGHT = 0.2;
+
+    private static final double IDLE_REPLICA_WEIGHT = 0.015;
+
+    private final ClusterConfig cluster;
+    private final long memoryBytes;
+    private final int coreCount;
+
+    JvmOptions(ClusterConfig cluster, long memoryBytes, int coreCount) {
+        this.cluster = cluster;
+        this.memoryBytes = memoryBytes;
+        this.coreCount = coreCount;
+    }
+
+    static JvmOptions createForThisMachine(ClusterConfig cluster) {
+        var system = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
+        return new JvmOptions(
+                cluster, system.getTotalMemorySize(), Runtime.getRuntime().availableProcessors());
+    }
+
+    List<String> listOptions(NodeConfig node) {
+        double totalWeight = cluster.nodes().stream()
+                .filter(other -> other.host().equals(node.host()))
+                .mapToDouble(this::estimateWeight)
+                .sum();
+        double share = estimateWeight(node) / totalWeight;
+        boolean isDedicated = share > 0.999;
+        long heapMebibytes = cluster.settings().getLong("heap_mebibytes", selectHeapBytes(node, share) / MEBIBYTE);
+        long youngMebibytes = Math.clamp(heapMebibytes / 8, 16, 384);
+        List<String> options = new ArrayList<>(List.of(
+                "-Xmx" + heapMebibytes + "m",
+                "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                "-XX:MaxNewSize=" + youngMebibytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The counters live in a mapped file, so a busy disk can stall a safepoint.
+                "-XX:-UsePerfData"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        if (!isDedicated) {
+            options.add("-XX:ActiveProcessorCount=" + selectCoreCount(node, share));
+        }
+        return options;
+    }
+
+    /** The rest of the memory is for the page cache, which serves history and index reads. */
+    private long selectHeapBytes(NodeConfig node, double share) {
+        long fairBytes = (long) (0.6 * memoryBytes * share);
+        if (!node.role().hostsReplicas()) {
+            return Math.clamp(fairBytes, 512 * MEBIBYTE, 4096 * MEBIBYTE);
+        }
+        // A limit commits no memory, so on a shared machine it also covers 30 million accounts.
+        long minBytes = (long) ((256
+                        + 4096
+                                * LedgerPlacement.estimateShare(
+                                        node.ledgers(), cluster.ledgers().size()))
+                * MEBIBYTE);
+        return Math.clamp(fairBytes, Math.min(minBytes, memoryBytes / 2), 30 * 1024 * MEBIBYTE);
+    }
+
+    private int selectCoreCount(NodeConfig node, double share) {
+        int minCount = !node.role().hostsReplicas() && coreCount >= 16 ? 2 : 1;
+        return Math.max(minCount, (int) Math.round(coreCount * share));
+    }
+
+    private double estimateWeight(NodeConfig node) {
+        return node.role().hostsReplicas()
+                ? IDLE_REPLICA_WEIGHT
+                        + LedgerPlacement.estimateShare(
+                                node.ledgers(), cluster.ledgers().size())
+                : INFRASTRUCTURE_WEIGHT;
+    }
+}

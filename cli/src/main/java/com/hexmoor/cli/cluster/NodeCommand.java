@@ -1,0 +1,61 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.process.NodeMain;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one node in the foreground. */
+@Command(name = "node", description = "Run one node in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClusterDirectory directory;
+
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node's id in cluster.toml.")
+    String nodeId;
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "PATH",
+            description = "The node's durable state; created if absent.")
+    Path dataDirectory;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a setting on this node; repeatable.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--print-jvm-options",
+            description = "Print the JVM options that the launcher uses for this node, and exit.")
+    boolean printsJvmOptions;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var files = new ClusterFiles(directory.getPath());
+        if (printsJvmOptions) {
+            ClusterConfig stored = ClusterToml.read(files.getClusterFile());
+            ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(settings));
+            command.commandLine()
+                    .getOut()
+                    .println(String.join(
+                            " ", JvmOptions.createForThisMachine(cluster).listOptions(cluster.getNode(nodeId))));
+        } else {
+            NodeMain.run(files, nodeId, dataDirectory, settings);
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,132 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Pem;
+import com.hexmoor.server.process.ClusterStatus;
+import com.hexmoor.server.process.StatusCollector;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Gets the cluster's status from a gateway, or from the nodes themselves if the directory has a node's key. */
+public final class StatusClient {
+    private static final long HEDGE_DELAY_MILLIS = 200;
+    private static final int MAX_ASKED_GATEWAYS = 6;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final int READ_TIMEOUT_MILLIS = 10_000;
+
+    private StatusClient() {}
+
+    public static ClusterStatus fetchStatus(Path directory) {
+        var files = new ClusterFiles(directory);
+        try {
+            if (Files.exists(files.getClusterFile())) {
+                ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
+                NodeConfig first = cluster.nodes().getFirst();
+                // A local cluster is asked directly, because that also works while its gateways are down or paused.
+                if (first.isLoopback() && Files.isReadable(files.getNodeKeyFile(first.id()))) {
+                    return StatusCollector.collectDirectly(files, cluster, first);
+                }
+                try {
+                    return askGateways(ClientConfig.load(files.getClientFile()));
+                } catch (IOException e) {
+                    NodeConfig self = cluster.nodes().stream()
+                            .filter(node -> Files.isReadable(files.getNodeKeyFile(node.id())))
+                            .findFirst()
+                            .orElseThrow(() -> e);
+                    return StatusCollector.collectDirectly(files, cluster, self);
+                }
+            }
+            return askGateways(ClientConfig.load(files.getClientFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for the status", e);
+        }
+    }
+
+    /** Asks one more gateway every HEDGE_DELAY_MILLIS, and returns the first answer. */
+    private static ClusterStatus askGateways(ClientConfig config) throws IOException, InterruptedException {
+        List<String> urls =
+                config.httpEndpoints().stream().limit(MAX_ASKED_GATEWAYS).toList();
+        CompletionService<ClusterStatus> answers = new ExecutorCompletionService<>(
+                task -> Thread.ofPlatform().daemon().start(task));
+        String failure = "client.toml has no http_endpoints";
+        int askedCount = 0;
+        int failedCount = 0;
+        while (failedCount < urls.size()) {
+            if (askedCount < urls.size()) {
+                String url = urls.get(askedCount++);
+                answers.submit(() -> askGateway(url, config));
+            }
+            Future<ClusterStatus> answer = answers.poll(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            try {
+                if (answer != null) {
+                    return answer.get();
+                }
+            } catch (ExecutionException e) {
+                failedCount++;
+                failure = String.valueOf(
+                        Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            }
+        }
+        throw new IOException("no gateway reports the status: " + failure);
+    }
+
+    private static ClusterStatus askGateway(String url, ClientConfig config)
+            throws IOException, GeneralSecurityException {
+        var connection =
+                (HttpURLConnection) URI.create(url + "/v1/status").toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secure && config.caFile() != null) {
+            secure.setSSLSocketFactory(createSocketFactory(config.caFile()));
+        }
+        connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+        connection.setReadTimeout(READ_TIMEOUT_MILLIS);
+        connection.setRequestProperty("Authorization", "Bearer " + config.token());
+        try {
+            if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                throw new IOException(connection.getResponseCode() + " " + connection.getResponseMessage());
+            }
+            return ClusterStatus.parseJson(
+                    new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new IOException(url + ": " + e.getMessage(), e);
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    private static SSLSocketFactory createSocketFactory(Path caFile) throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        store.setCertificateEntry("authority", Pem.readCertificate(caFile));
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(null, trust.getTrustManagers(), null);
+        return context.getSocketFactory();
+    }
+}

@@ -1,0 +1,121 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.process.ClusterStatus;
+import com.hexmoor.server.process.ClusterStatus.NodeReport;
+import com.hexmoor.server.process.ClusterStatus.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Renders a cluster's status for an operator: roles, ledgers, and then what is wrong. */
+final class StatusSummary {
+    private static final int MAJORITY = 2;
+
+    private final List<NodeReport> nodes;
+
+    StatusSummary(ClusterStatus status) {
+        nodes = status.nodes();
+    }
+
+    List<String> formatLines() {
+        List<String> lines = new ArrayList<>();
+        long position =
+                findNodes(Role.SEQUENCER).mapToLong(NodeReport::position).max().orElse(0);
+        lines.add("leader " + findLeader().orElse("none") + ", position " + position);
+        lines.add("");
+        lines.add("%-12s %7s %7s".formatted("ROLE", "UP", "READY"));
+        for (Role role : Role.values()) {
+            long count = findNodes(role).count();
+            lines.add("%-12s %7s %7s"
+                    .formatted(
+                            role.getName(),
+                            findNodes(role).filter(NodeReport::up).count() + "/" + count,
+                            findNodes(role).filter(NodeReport::ready).count() + "/" + count));
+        }
+        lines.add("");
+        lines.add("%-12s %7s %7s %12s %9s".formatted("LEDGER", "READY", "STANDBY", "MAX LAG", "WAITING"));
+        for (String ledger : listLedgers()) {
+            List<ReplicaReport> replicas = findReplicas(ledger);
+            lines.add("%-12s %7s %7d %12d %9d"
+                    .formatted(
+                            ledger,
+                            countReady(Role.LEDGER, ledger) + "/3",
+                            countReady(Role.STANDBY, ledger),
+                            replicas.stream()
+                                    .mapToLong(replica -> Math.max(0, position - replica.position()))
+                                    .max()
+                                    .orElse(0),
+                            replicas.stream()
+                                    .mapToLong(ReplicaReport::waitingCount)
+                                    .max()
+                                    .orElse(0)));
+        }
+        List<String> problems = listProblems();
+        lines.add("");
+        lines.addAll(problems.isEmpty() ? List.of("no problems") : problems);
+        return lines;
+    }
+
+    /** Returns what affects clients first, and then each node's own problems. */
+    List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        if (findLeader().isEmpty()) {
+            problems.add("no sequencer leads, so new transfers are refused with sequencer_unavailable");
+        }
+        for (Role role : List.of(Role.RELAY, Role.GATEWAY)) {
+            if (findNodes(role).noneMatch(NodeReport::up)) {
+                problems.add("no " + role.getName() + " is up, so no request is answered");
+            }
+        }
+        for (String ledger : listLedgers()) {
+            List<String> downIds = findHosts(Role.LEDGER, ledger)
+                    .filter(node -> !node.up())
+                    .map(NodeReport::id)
+                    .toList();
+            if (downIds.size() >= MAJORITY) {
+                problems.add(ledger
+                        + " has lost its majority, so its new transfers are refused with ledger_unavailable; it waits for "
+                        + String.join(", ", downIds));
+            }
+        }
+        for (NodeReport node : nodes) {
+            node.problems().forEach(problem -> problems.add(node.id() + ": " + problem));
+            if (!node.ready() && node.problems().isEmpty()) {
+                problems.add(node.id() + ": not ready");
+            }
+        }
+        return problems;
+    }
+
+    private Optional<String> findLeader() {
+        return nodes.stream().filter(NodeReport::leader).map(NodeReport::id).findFirst();
+    }
+
+    private Stream<NodeReport> findNodes(Role role) {
+        return nodes.stream().filter(node -> node.role().equals(role.getName()));
+    }
+
+    private Stream<NodeReport> findHosts(Role role, String ledger) {
+        return findNodes(role).filter(node -> node.ledgers().contains(ledger));
+    }
+
+    private long countReady(Role role, String ledger) {
+        return findHosts(role, ledger).filter(NodeReport::ready).count();
+    }
+
+    private List<String> listLedgers() {
+        return nodes.stream()
+                .flatMap(node -> node.ledgers().stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<ReplicaReport> findReplicas(String ledger) {
+        return nodes.stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.ledger().equals(ledger))
+                .toList();
+    }
+}

@@ -1,0 +1,119 @@
+package com.hexmoor.server.process;
+
+import com.hexmoor.server.runtime.WorkerPool;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fork-join on the calling thread and workerCount - 1 others. Each thread starts at its own share of the tasks, which
+ * keeps a task's data in one core's cache, and then takes unclaimed ones, so a late thread delays nothing.
+ */
+final class ThreadedWorkerPool implements WorkerPool {
+    static final int MAX_WORKER_COUNT = 8;
+
+    /** Bridges the gap between the phases of one batch, where parking would cost a wakeup each. */
+    private static final long POLL_NANOS = 30_000;
+
+    private final Thread[] threads;
+    private volatile @Nullable Job currentJob;
+
+    ThreadedWorkerPool(int workerCount) {
+        if (workerCount < 1 || workerCount > MAX_WORKER_COUNT) {
+            throw new IllegalArgumentException(
+                    "setting workers is " + workerCount + " but must be 1 to " + MAX_WORKER_COUNT);
+        }
+        threads = new Thread[workerCount - 1];
+        for (int index = 0; index < threads.length; index++) {
+            int worker = index + 1;
+            threads[index] =
+                    Thread.ofPlatform().name("worker-" + worker).daemon().start(() -> serveJobs(worker));
+        }
+    }
+
+    @Override
+    public int getWorkerCount() {
+        return threads.length + 1;
+    }
+
+    @Override
+    public void runAll(int taskCount, IntConsumer task) {
+        if (threads.length == 0 || taskCount <= 1) {
+            for (int index = 0; index < taskCount; index++) {
+                task.accept(index);
+            }
+            return;
+        }
+        var job = new Job(taskCount, task);
+        currentJob = job;
+        for (int index = 0; index < Math.min(threads.length, taskCount - 1); index++) {
+            LockSupport.unpark(threads[index]);
+        }
+        job.runTasks(0, getWorkerCount());
+        waitUntil(() -> job.remainingCount.get() == 0);
+        switch (job.failure.get()) {
+            case null -> {}
+            case Error error -> throw error;
+            case Throwable exception -> throw (RuntimeException) exception;
+        }
+    }
+
+    private void serveJobs(int worker) {
+        while (true) {
+            Job job = currentJob;
+            if (job != null) {
+                job.runTasks(worker, getWorkerCount());
+            }
+            waitUntil(() -> !Objects.equals(currentJob, job));
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos < POLL_NANOS) {
+                Thread.onSpinWait();
+            } else {
+                LockSupport.park();
+            }
+        }
+    }
+
+    private static final class Job {
+        final Thread caller = Thread.currentThread();
+        final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+        final IntConsumer task;
+        final AtomicIntegerArray claims;
+        final AtomicInteger remainingCount;
+
+        Job(int taskCount, IntConsumer task) {
+            this.task = task;
+            claims = new AtomicIntegerArray(taskCount);
+            remainingCount = new AtomicInteger(taskCount);
+        }
+
+        void runTasks(int worker, int workerCount) {
+            int taskCount = claims.length();
+            int firstIndex = worker * Math.max(1, taskCount / workerCount);
+            for (int step = 0; step < taskCount; step++) {
+                int index = (firstIndex + step) % taskCount;
+                if (claims.get(index) != 0 || !claims.compareAndSet(index, 0, 1)) {
+                    continue;
+                }
+                try {
+                    task.accept(index);
+                } catch (RuntimeException | Error e) {
+                    failure.compareAndSet(null, e);
+                }
+                if (remainingCount.decrementAndGet() == 0 && worker != 0) {
+                    LockSupport.unpark(caller);
+                }
+            }
+        }
+    }
+}
