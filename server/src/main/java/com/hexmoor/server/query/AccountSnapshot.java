@@ -20,7 +20,6 @@ final class AccountSnapshot {
     private static final int ROWS_PER_SAMPLE = 64;
 
     /** Sorted rows, with the number and offset of every ROWS_PER_SAMPLE-th. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Run(byte[] bytes, long[] sampleNumbers, int[] sampleOffsets) {}
 
     private final long position;

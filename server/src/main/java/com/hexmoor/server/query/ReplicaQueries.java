@@ -32,11 +32,6 @@ public final class ReplicaQueries {
     private long nextCheckNanos;
     private long nextProgressNanos;
 
-    /** Creates the queries of a replica that has background queues of its own. */
-    public ReplicaQueries(NodeRuntime runtime, ReplicaView view) {
-        this(runtime, view, new QueryQueues(runtime));
-    }
-
     public ReplicaQueries(NodeRuntime runtime, ReplicaView view, QueryQueues queues) {
         this.runtime = runtime;
         this.view = view;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -186,13 +185,13 @@ public final class History {
         for (long location = fromLocation; location < markLocation; location = fromLocation + out.getLength()) {
             int offset = out.getLength();
             if (scanner.next()) {
-                copyRecord(record, out);
+                record.copyTo(out);
                 if (record.outcome == Outcome.UNDECIDED) {
                     HistoryRecord.putOutcome(out.getArray(), offset, getCurrentOutcome(location, record.outcome));
                 }
             } else {
                 read(location, record);
-                copyRecord(record, out);
+                record.copyTo(out);
                 record.seal(out.getArray(), offset);
             }
             if (record.isMark() && out.getLength() >= maxBytes) {
@@ -204,12 +203,12 @@ public final class History {
 
     /** Reads in the background about maxBytes of records after afterPosition, ending with a mark; empty if none. */
     public void fetchAfter(long afterPosition, int maxBytes, Consumer<byte[]> onRead) {
-        flush(() -> scan(readQueue, scanner -> copyRecords(scanner, afterPosition, maxBytes), onRead));
+        flush(() -> scan(readQueue, scanner -> HistoryFetches.copyRecords(scanner, afterPosition, maxBytes), onRead));
     }
 
     /** Looks up positions in the background, and then, on the node thread, adds the decided ones to the stream. */
     public void findOutcomes(long[] ascendingPositions, ResultStream into, Runnable onDone) {
-        flush(() -> scan(readQueue, scanner -> readOutcomes(scanner, ascendingPositions), found -> {
+        flush(() -> scan(readQueue, scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions), found -> {
             found.forEach(outcome -> outcome.addTo(into));
             onDone.run();
         }));
@@ -229,7 +228,8 @@ public final class History {
     /** Runs reader on queue over what has been written. Corruption that it finds is rethrown from {@link #doWork}. */
     public <T> void scan(BackgroundQueue queue, Function<HistoryScanner, T> reader, Consumer<T> onRead) {
         var scanner = new HistoryScanner(files, writtenLocation);
-        computeInBackground(queue, () -> reader.apply(scanner), onRead);
+        var result = new ArrayList<T>(1);
+        executeInBackground(queue, () -> result.add(reader.apply(scanner)), () -> onRead.accept(result.getFirst()));
     }
 
     /** Starts due writes and syncs, and returns when to call again. */
@@ -311,11 +311,6 @@ public final class History {
         executeInBackground(syncQueue, files::sync, onDurable);
     }
 
-    private <T> void computeInBackground(BackgroundQueue queue, Supplier<T> task, Consumer<T> onCompleted) {
-        var result = new ArrayList<T>(1);
-        executeInBackground(queue, () -> result.add(task.get()), () -> onCompleted.accept(result.getFirst()));
-    }
-
     private void executeInBackground(BackgroundQueue queue, Runnable task, Runnable onCompleted) {
         Runnable guardedTask = () -> {
             try {
@@ -331,47 +326,5 @@ public final class History {
                 onCompleted.run();
             }
         });
-    }
-
-    private static byte[] copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes) {
-        var out = new ByteWriter();
-        for (boolean found = scanner.advanceToPosition(afterPosition + 1); found; found = scanner.next()) {
-            copyRecord(scanner.record, out);
-            if (scanner.record.isMark() && out.getLength() >= maxBytes) {
-                break;
-            }
-        }
-        return out.toByteArray();
-    }
-
-    private static void copyRecord(HistoryRecord record, ByteWriter out) {
-        out.writeBytes(
-                record.bytes, record.payloadOffset - HistoryRecord.HEADER_BYTES, getRecordBytes(record.payloadLength));
-    }
-
-    private record FoundOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        void addTo(ResultStream stream) {
-            stream.addOutcome(position, outcome, originalPosition, originalTimeMillis);
-        }
-    }
-
-    private static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions) {
-        var found = new ArrayList<FoundOutcome>();
-        HistoryRecord record = scanner.record;
-        for (long position : ascendingPositions) {
-            if (!scanner.advanceToPosition(position)) {
-                break;
-            }
-            if (record.position != position || record.isMark() || record.outcome == Outcome.UNDECIDED) {
-                continue;
-            }
-            if (Outcome.isDuplicate(record.outcome)) {
-                HistoryRecord original = scanner.readOriginal();
-                found.add(new FoundOutcome(position, record.outcome, original.position, original.timeMillis));
-            } else {
-                found.add(new FoundOutcome(position, record.outcome, 0, 0));
-            }
-        }
-        return found;
     }
 }

@@ -14,7 +14,6 @@ final class HistoryPages {
     private static final long NONE = Long.MAX_VALUE;
 
     /** Whole records of one page; the byte at location is bytes[location - baseLocation]. */
-    @SuppressWarnings("ArrayRecordComponent") // A view that is never compared.
     record Range(byte[] bytes, long baseLocation, long startLocation, long endLocation) {}
 
     private static final class Page {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
@@ -100,6 +101,11 @@ public final class HistoryRecord {
         }
         Bytes.putInt(target, offset, computeChecksum(target, offset, nextOffset - offset));
         return nextOffset;
+    }
+
+    /** Appends the encoded record to out. */
+    void copyTo(ByteWriter out) {
+        out.writeBytes(bytes, payloadOffset - HEADER_BYTES, HEADER_BYTES + payloadLength);
     }
 
     /** Returns this view's own array, which holds any one record. */

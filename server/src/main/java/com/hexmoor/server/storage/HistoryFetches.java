@@ -1,0 +1,49 @@
+package com.hexmoor.server.storage;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The background parts of {@link History#fetchAfter} and {@link History#findOutcomes}. */
+final class HistoryFetches {
+    private HistoryFetches() {}
+
+    static byte[] copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes) {
+        var out = new ByteWriter();
+        for (boolean found = scanner.advanceToPosition(afterPosition + 1); found; found = scanner.next()) {
+            scanner.record.copyTo(out);
+            if (scanner.record.isMark() && out.getLength() >= maxBytes) {
+                break;
+            }
+        }
+        return out.toByteArray();
+    }
+
+    record FoundOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        void addTo(ResultStream stream) {
+            stream.addOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
+    }
+
+    static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions) {
+        var found = new ArrayList<FoundOutcome>();
+        HistoryRecord record = scanner.record;
+        for (long position : ascendingPositions) {
+            if (!scanner.advanceToPosition(position)) {
+                break;
+            }
+            if (record.position != position || record.isMark() || record.outcome == Outcome.UNDECIDED) {
+                continue;
+            }
+            if (Outcome.isDuplicate(record.outcome)) {
+                HistoryRecord original = scanner.readOriginal();
+                found.add(new FoundOutcome(position, record.outcome, original.position, original.timeMillis));
+            } else {
+                found.add(new FoundOutcome(position, record.outcome, 0, 0));
+            }
+        }
+        return found;
+    }
+}
