@@ -1,10 +1,20 @@
 package com.hexmoor.cli;
 
+import com.hexmoor.cli.accounts.AccountsCommand;
+import com.hexmoor.cli.bench.BenchCommand;
 import com.hexmoor.cli.cluster.ClusterCommand;
 import com.hexmoor.cli.cluster.InitCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
 import com.hexmoor.cli.cluster.StatusCommand;
+import com.hexmoor.cli.command.BalanceCommand;
+import com.hexmoor.cli.command.LogCommand;
+import com.hexmoor.cli.command.LookupCommand;
+import com.hexmoor.cli.command.StatementCommand;
+import com.hexmoor.cli.command.SubmitCommand;
+import com.hexmoor.cli.command.TokenCommand;
+import com.hexmoor.cli.demo.DemoCommand;
+import com.hexmoor.cli.verify.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -22,11 +32,21 @@ import picocli.CommandLine.ScopeType;
         description = "A deterministic, replicated multi-ledger transaction engine.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
             ReplaceCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            AccountsCommand.class,
+            SubmitCommand.class,
+            BalanceCommand.class,
+            StatementCommand.class,
+            LookupCommand.class,
+            TokenCommand.class,
+            LogCommand.class,
+            VerifyCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     @Option(

@@ -34,7 +34,8 @@ public final class Fingerprints {
     }
 
     private static long hashTransfer(long idHash, Operation transfer) {
-        long hash = appendValue(idHash, (long) transfer.textLength << 16 | transfer.conditionCount << 8 | transfer.legCount);
+        long hash = appendValue(
+                idHash, (long) transfer.textLength << 16 | transfer.conditionCount << 8 | transfer.legCount);
         for (int leg = 0; leg < transfer.legCount; leg++) {
             hash = appendValue(hash, transfer.legLedgers[leg]);
             hash = appendValue(appendValue(hash, transfer.legAccounts[leg]), transfer.legAmounts[leg]);

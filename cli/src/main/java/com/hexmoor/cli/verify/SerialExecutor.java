@@ -61,9 +61,9 @@ public final class SerialExecutor {
     }
 
     /** Loads the memory that the first count operations will need, which makes them faster and changes no result. */
-    public void prefetch(Operation[] operations, long[] principals, int count) {
+    public void prefetch(LogRecord[] records, int count) {
         for (int index = 0; index < count; index++) {
-            prefetchOperation(operations[index], principals[index]);
+            prefetchOperation(records[index].operation, records[index].principal);
         }
         prefetcher.loadAll();
     }
@@ -115,7 +115,8 @@ public final class SerialExecutor {
         }
         for (int index = 0; index < operation.participantCount; index++) {
             int ledger = operation.participants[index];
-            claims.addClaimIfAbsent(ledger, principal, operation.idHigh, operation.idLow, content, lastPosition, outcome);
+            claims.addClaimIfAbsent(
+                    ledger, principal, operation.idHigh, operation.idLow, content, lastPosition, outcome);
         }
         return outcome;
     }

@@ -22,10 +22,8 @@ public final class SerialLedger {
         if (record == RecordTable.NOT_FOUND) {
             return null;
         }
-        return new Account(
-                accounts.getField(record, BALANCE),
-                accounts.getField(record, OVERDRAFT_LIMIT),
-                (int) accounts.getField(record, STATE));
+        return new Account(accounts.getField(record, BALANCE), accounts.getField(record, OVERDRAFT_LIMIT), (int)
+                accounts.getField(record, STATE));
     }
 
     public int getAccountCount() {
@@ -40,7 +38,8 @@ public final class SerialLedger {
     /** Returns the sum of the balances. */
     public BigInteger computeTotal() {
         BigInteger[] total = {BigInteger.ZERO};
-        accounts.forEachRecord(record -> total[0] = total[0].add(BigInteger.valueOf(accounts.getField(record, BALANCE))));
+        accounts.forEachRecord(
+                record -> total[0] = total[0].add(BigInteger.valueOf(accounts.getField(record, BALANCE))));
         return total[0];
     }
 

@@ -1,0 +1,60 @@
+package com.hexmoor.cli.bench;
+
+import com.hexmoor.cli.verify.Fingerprints;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.Request;
+import java.util.SplittableRandom;
+
+/** One stream of a built-in workload. Stream s of n sends the transfers numbered s, s + n, s + 2n and so on. */
+final class GeneratedTraffic implements Traffic {
+    private static final int TRANSFERS_PER_RETRY = 200;
+    private static final int TRANSFERS_PER_READ = 20;
+    /** A retry follows its original by a log-uniform count of transfers, so it finds it undecided, recent or old. */
+    private static final int MAX_RETRY_DISTANCE_BITS = 22;
+
+    private final Population population;
+    private final TransferGenerator generator;
+    private final int streamIndex;
+    private final int streamCount;
+    private final SplittableRandom random;
+    private final PoissonArrivals arrivals;
+    private long transferCount;
+    private boolean isRetryNext;
+
+    GeneratedTraffic(Population population, long seed, long idKey, int streamIndex, int streamCount, double totalRate) {
+        this.population = population;
+        this.generator = new TransferGenerator(population, seed, idKey);
+        this.streamIndex = streamIndex;
+        this.streamCount = streamCount;
+        this.random = new SplittableRandom(Fingerprints.appendValue(seed, Fingerprints.mixBits(streamIndex)));
+        this.arrivals = new PoissonArrivals(totalRate / streamCount, random.split());
+    }
+
+    @Override
+    public long getDueNanos() {
+        return arrivals.getDueNanos();
+    }
+
+    @Override
+    public int takeTransfer(Operation transfer) {
+        if (isRetryNext) {
+            isRetryNext = false;
+            long distance = random.nextLong(Math.min(transferCount, 1L << random.nextInt(MAX_RETRY_DISTANCE_BITS + 1)));
+            return fillTransfer(transferCount - 1 - distance, transfer) | RETRY;
+        }
+        int flags = fillTransfer(transferCount++, transfer);
+        arrivals.advanceArrival();
+        isRetryNext = transferCount % TRANSFERS_PER_RETRY == 0;
+        return transferCount % TRANSFERS_PER_READ == 0 ? flags | WITH_READ : flags;
+    }
+
+    @Override
+    public Request.AccountKey sampleAccount() {
+        int ledger = population.sampleLedger(random);
+        return new Request.AccountKey(ledger, population.sampleCustomer(ledger, random));
+    }
+
+    private int fillTransfer(long indexInStream, Operation transfer) {
+        return generator.fillTransfer(indexInStream * streamCount + streamIndex, transfer) ? MARKET_MAKER : 0;
+    }
+}

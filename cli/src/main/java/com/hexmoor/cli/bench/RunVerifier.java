@@ -1,0 +1,139 @@
+package com.hexmoor.cli.bench;
+
+import com.hexmoor.cli.verify.LogRecord;
+import com.hexmoor.cli.verify.Mismatches;
+import com.hexmoor.cli.verify.OrderVerifier;
+import com.hexmoor.cli.verify.ReceivedBalances;
+import com.hexmoor.cli.verify.ReceivedResults;
+import com.hexmoor.cli.verify.ReplicaVerifier;
+import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Collects what one instance received during a run, and afterwards checks it against the published order. */
+final class RunVerifier {
+    /** Each level includes the checks of the earlier ones. */
+    enum Level {
+        NONE,
+        /** The results received equal the published order. */
+        RESULTS,
+        /** The published order, and a sample of the reads, equal a serial replay. */
+        REPLAY,
+        /** Every replica's accounts and totals equal the replay. */
+        REPLICAS
+    }
+
+    private final long idKey;
+    private final ReceivedResults results;
+    private final ReceivedBalances balances = new ReceivedBalances();
+    private final LongAdder unknownCount = new LongAdder();
+    private final Mismatches mismatches = new Mismatches();
+    private long unreportedCount;
+
+    /** startPosition is the end of the log before the run, and idKey that of the run's generators. */
+    RunVerifier(long startPosition, long idKey) {
+        this.idKey = idKey;
+        this.results = new ReceivedResults(startPosition);
+    }
+
+    /** Returns true if this is the first result of a new transfer. */
+    boolean addResult(long content, int outcome, long position, long timeMillis, boolean isRetry) {
+        return results.addResult(content, outcome, position, timeMillis, isRetry);
+    }
+
+    void addUnknownResult() {
+        unknownCount.increment();
+    }
+
+    /** seenPosition is the highest position that the connection had seen when it sent the read. */
+    void addBalances(List<Request.AccountKey> accounts, Reply.Balances reply, long seenPosition) {
+        if (reply.position() < seenPosition) {
+            mismatches.addMismatch(
+                    "a read has position " + reply.position() + " after position " + seenPosition + " was seen");
+        }
+        for (int index = 0; index < accounts.size(); index++) {
+            balances.addRead(
+                    reply.position(), accounts.get(index), reply.accounts().get(index));
+        }
+    }
+
+    /** Call once, after the last answer. A cluster that cannot be read fails the check and loses no measurement. */
+    RunCheck verifyRun(HexmoorClient client, Level level, long highestPosition, PrintWriter diagnostics) {
+        long replayedPosition = 0;
+        try {
+            if (level == Level.RESULTS) {
+                compareResults(client, diagnostics);
+            } else if (level != Level.NONE) {
+                replayedPosition = replayOrder(client, level, diagnostics);
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            mismatches.addMismatch("verification did not finish: " + e);
+        }
+        return new RunCheck(
+                level != Level.NONE,
+                highestPosition,
+                replayedPosition,
+                mismatches.getCount(),
+                mismatches.getDescriptions());
+    }
+
+    private void compareResults(HexmoorClient client, PrintWriter diagnostics) {
+        ReceivedResults.Comparison comparison = results.startComparison(mismatches);
+        new OrderVerifier(
+                        client,
+                        comparison.getStartPosition(),
+                        null,
+                        mismatches,
+                        record -> compareRecord(comparison, record))
+                .verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        finishComparison(comparison);
+    }
+
+    private long replayOrder(HexmoorClient client, Level level, PrintWriter diagnostics) {
+        SerialExecutor executor = new SerialExecutor();
+        ReceivedResults.Comparison resultComparison = results.startComparison(mismatches);
+        ReceivedBalances.Comparison balanceComparison = balances.startComparison(executor, mismatches);
+        Consumer<LogRecord> onRecord = record -> {
+            compareRecord(resultComparison, record);
+            balanceComparison.compareCurrentPosition();
+        };
+        OrderVerifier order = new OrderVerifier(client, 0, executor, mismatches, onRecord);
+        order.verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        // Other instances may have finished later than this one.
+        order.verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        finishComparison(resultComparison);
+        balanceComparison.finishComparison();
+        if (level == Level.REPLICAS) {
+            new ReplicaVerifier(client, executor, mismatches)
+                    .verifyReplicas(diagnostics).stream()
+                            .filter(replica -> replica.failure() != null)
+                            .forEach(diagnostics::println);
+        }
+        return executor.getLastPosition();
+    }
+
+    private void compareRecord(ReceivedResults.Comparison comparison, LogRecord record) {
+        Operation operation = record.operation;
+        if (!comparison.compareRecord(record)
+                && !Outcome.isDuplicate(record.outcome)
+                && TransferGenerator.isGeneratedId(idKey, operation.idHigh, operation.idLow)) {
+            unreportedCount++;
+        }
+    }
+
+    private void finishComparison(ReceivedResults.Comparison comparison) {
+        comparison.finishComparison();
+        if (unreportedCount > unknownCount.sum()) {
+            mismatches.addMismatch(
+                    unreportedCount + " of this run's transfers are in the published order without a final"
+                            + " result, but only " + unknownCount.sum() + " results were unknown");
+        }
+    }
+}

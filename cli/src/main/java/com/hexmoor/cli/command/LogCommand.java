@@ -1,0 +1,62 @@
+package com.hexmoor.cli.command;
+
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.client.LogReader;
+import com.hexmoor.protocol.json.JsonOutput;
+import com.hexmoor.protocol.model.HexmoorException;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "log", description = "Read the published order.", subcommands = LogCommand.Export.class)
+public final class LogCommand {
+    @Command(name = "export", description = "Print the published order as JSON Lines, with no gap or repeat.")
+    static final class Export extends ClientCommand {
+        private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+        @Option(names = "--from", paramLabel = "POSITION", description = "The first position (default: 1).")
+        long firstPosition = 1;
+
+        @Option(names = "--follow", description = "Keep printing new operations, also across outages.")
+        boolean isFollowing;
+
+        Export() {
+            super(BULK_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
+            checkOption(firstPosition >= 0, "--from must not be negative");
+            long lastPosition = isFollowing ? Long.MAX_VALUE : HexmoorClient.await(client.readPosition());
+            LogReader log = client.openLogReader(firstPosition, lastPosition);
+            try (JsonOutput out = openJsonOutput()) {
+                copyEntries(log, out);
+                while (isFollowing) {
+                    out.flush();
+                    Thread.sleep(POLL_INTERVAL);
+                    copyEntries(log, out);
+                }
+            }
+        }
+
+        private void copyEntries(LogReader log, JsonOutput out) throws IOException {
+            try {
+                while (log.readNext()) {
+                    out.writeLogEntry(log.createEntry());
+                    out.writeNewline();
+                    // A follower that never finds the end of the log must still emit whole lines promptly.
+                    if (isFollowing) {
+                        out.flush();
+                    }
+                }
+            } catch (HexmoorException e) {
+                if (!isFollowing || !e.getCode().isRetryable()) {
+                    throw e;
+                }
+                getDiagnostics().println("waiting for the published order: " + e.getMessage());
+                getDiagnostics().flush();
+            }
+        }
+    }
+}

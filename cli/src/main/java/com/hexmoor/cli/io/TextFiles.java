@@ -1,0 +1,29 @@
+package com.hexmoor.cli.io;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Opens the files that users name on the command line. */
+public final class TextFiles {
+    private TextFiles() {}
+
+    /** Opens file, or standard input for "-", as UTF-8 or as the encoding that its byte order mark names. */
+    public static Reader openReader(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IOException(file + " is a directory");
+        }
+        InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+        BOMInputStream stream = BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        return new InputStreamReader(stream, Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"));
+    }
+}
