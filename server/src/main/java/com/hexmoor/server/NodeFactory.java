@@ -14,16 +14,9 @@ public final class NodeFactory {
     public static Node createNode(NodeRuntime runtime) {
         return switch (runtime.getSelf().role()) {
             case SEQUENCER -> new SequencerNode(runtime);
-
             case RELAY -> new RelayNode(runtime);
-
             case LEDGER, STANDBY -> new LedgerNode(runtime);
-
             case GATEWAY -> new GatewayNode(runtime);
         };
-    }
-
-    private static Node failUnregistered(String name) {
-        throw new UnsupportedOperationException(name + " is not registered");
     }
 }

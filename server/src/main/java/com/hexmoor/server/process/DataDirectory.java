@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * A locked data directory. An empty marker file states the format version, cluster and node in its name, where damage
  * to file contents cannot change them.
  */
-final class DataDirectory implements Disk, AutoCloseable {
+public final class DataDirectory implements Disk, AutoCloseable {
     static final int FORMAT_VERSION = 1;
 
     private static final Pattern MARKER = Pattern.compile("hexmoor\\.v([0-9]{1,9})\\.([^.]+)\\.([^.]+)\\.lock");
@@ -41,7 +41,8 @@ final class DataDirectory implements Disk, AutoCloseable {
     private final Consumer<Throwable> onFatalError;
 
     /** Opens root, or creates it if it is absent or empty. Refuses a directory that is not this node's. */
-    DataDirectory(Path root, UUID clusterId, String nodeId, Consumer<Throwable> onFatalError) throws IOException {
+    public DataDirectory(Path root, UUID clusterId, String nodeId, Consumer<Throwable> onFatalError)
+            throws IOException {
         this.root = root.toAbsolutePath().normalize();
         this.onFatalError = onFatalError;
         createDirectories(this.root);

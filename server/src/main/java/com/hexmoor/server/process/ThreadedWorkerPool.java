@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Fork-join on the calling thread and workerCount - 1 others. Each thread starts at its own share of the tasks, which
  * keeps a task's data in one core's cache, and then takes unclaimed ones, so a late thread delays nothing.
  */
-final class ThreadedWorkerPool implements WorkerPool {
+public final class ThreadedWorkerPool implements WorkerPool {
     static final int MAX_WORKER_COUNT = 8;
 
     /** Bridges the gap between the phases of one batch, where parking would cost a wakeup each. */
@@ -23,7 +23,7 @@ final class ThreadedWorkerPool implements WorkerPool {
     private final Thread[] threads;
     private volatile @Nullable Job currentJob;
 
-    ThreadedWorkerPool(int workerCount) {
+    public ThreadedWorkerPool(int workerCount) {
         if (workerCount < 1 || workerCount > MAX_WORKER_COUNT) {
             throw new IllegalArgumentException(
                     "setting workers is " + workerCount + " but must be 1 to " + MAX_WORKER_COUNT);
