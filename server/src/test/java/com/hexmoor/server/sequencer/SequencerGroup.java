@@ -1,0 +1,185 @@
+package com.hexmoor.server.sequencer;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.ScriptedNode;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Slice;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Three production sequencers (indexes 0 to 2) among scripted gateways, relays and ledger nodes. */
+final class SequencerGroup {
+    static final int USD = 0;
+    static final int EUR = 1;
+    static final int NO_LEADER = -1;
+    static final String ADMIN_HASH = "ad".repeat(32);
+
+    final SimulatedCluster cluster;
+    final Scheduler scheduler;
+    final PublishedLog publishedLog = new PublishedLog();
+    final List<TestGateway> gateways = new ArrayList<>();
+
+    private final List<SimulatedProcess> ledgerProcesses = new ArrayList<>();
+    private final List<SimulatedProcess> gatewayProcesses = new ArrayList<>();
+    private final ArrayDeque<ByteReader> sliceReplies = new ArrayDeque<>();
+
+    /** Starts every node. Segments and the cache are tiny unless settings says otherwise. */
+    SequencerGroup(long seed, Map<String, String> settings) {
+        cluster = new SimulatedCluster(seed, createConfig(new UUID(1, 1), settings));
+        scheduler = cluster.getScheduler();
+        for (SimulatedMachine machine : cluster.getMachines()) {
+            NodeConfig node = machine.getConfig();
+            switch (node.role()) {
+                case SEQUENCER -> machine.start(SequencerNode::new);
+                case RELAY -> machine.start(runtime -> publishedLog.createRelay(runtime, node.zone()));
+                case GATEWAY -> machine.start(TestGateway::new);
+                case LEDGER, STANDBY -> machine.start(_ -> new ScriptedNode((_, reply) -> sliceReplies.add(reply)));
+            }
+        }
+        scheduler.runFor(SECOND / 10);
+        for (SimulatedMachine machine : cluster.getMachines()) {
+            if (machine.getConfig().role() == Role.GATEWAY) {
+                gatewayProcesses.add(machine.getRunningProcess());
+                gateways.add((TestGateway) machine.getRunningProcess().getNode());
+            } else if (machine.getConfig().role() == Role.LEDGER) {
+                ledgerProcesses.add(machine.getRunningProcess());
+            }
+        }
+        waitUntilReady();
+    }
+
+    static ClusterConfig createConfig(UUID clusterId, Map<String, String> settings) {
+        var values = new HashMap<>(Map.of("log_segment_bytes", "2000", "log_cache_bytes", "1500"));
+        values.putAll(settings);
+        return new Topology(List.of("USD", "EUR"), 1, 2, 0).createCluster(clusterId, ADMIN_HASH, new Settings(values));
+    }
+
+    SimulatedMachine getMachine(int sequencer) {
+        return cluster.getMachine(sequencer);
+    }
+
+    void start(int sequencer) {
+        getMachine(sequencer).start(SequencerNode::new);
+    }
+
+    NodeStatus getStatus(int sequencer) {
+        return getMachine(sequencer).getRunningProcess().getNode().getStatus();
+    }
+
+    boolean isReady(int sequencer) {
+        return getMachine(sequencer).isActive() && getStatus(sequencer).ready();
+    }
+
+    int findLeader() {
+        return IntStream.range(0, 3)
+                .filter(sequencer -> isReady(sequencer) && getStatus(sequencer).leader())
+                .findFirst()
+                .orElse(NO_LEADER);
+    }
+
+    List<String> listSegments(int sequencer) {
+        return getMachine(sequencer).getDisk().listPaths().stream()
+                .filter(path -> path.startsWith("log/segment-"))
+                .toList();
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(scheduler.runUntil(condition, 60 * SECOND)).as(description).isTrue();
+    }
+
+    void waitUntilReady() {
+        waitUntil("all sequencers are ready", () -> IntStream.range(0, 3).allMatch(this::isReady));
+    }
+
+    void waitUntilPlaced() {
+        waitUntil("every chunk is placed", () -> gateways.stream().allMatch(TestGateway::hasPlacedAll));
+    }
+
+    void runOnGateway(int gateway, Consumer<TestGateway> action) {
+        gatewayProcesses.get(gateway).execute(() -> action.accept(gateways.get(gateway)));
+    }
+
+    /** Commits chunkCount chunks of five transfers on ledger, each in its own batch. */
+    void commitChunks(int ledger, int chunkCount) {
+        for (int index = 0; index < chunkCount; index++) {
+            runOnGateway(0, gateway -> gateway.appendTransfers(ledger, 5));
+            waitUntilPlaced();
+        }
+    }
+
+    /** Reports to every sequencer that the replicas in the first zoneCount zones have ledger durable at position. */
+    void reportDurable(int ledger, long position, int zoneCount) {
+        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(1);
+        message.writeVarint(ledger).writeVarint(position);
+        for (SimulatedProcess process : ledgerProcesses.subList(0, zoneCount)) {
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                send(process, sequencer, message);
+            }
+        }
+    }
+
+    /** Returns the reply to one FETCH_SLICE, from its status on. */
+    ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor) {
+        var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
+        cursor.encode(request);
+        send(ledgerProcesses.getFirst(), sequencer, request);
+        waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
+        ByteReader reply = sliceReplies.removeFirst();
+        assertThat(reply.readByte()).isEqualTo(MessageType.SLICE);
+        assertThat(reply.readVarint()).isEqualTo(ledger);
+        return reply;
+    }
+
+    /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */
+    void checkSlices(int sequencer, int ledger, LogCursor start) {
+        LogCursor logEnd = publishedLog.getEnd();
+        for (LogCursor cursor = start; !cursor.equals(logEnd); ) {
+            ByteReader reply = fetchSlice(sequencer, ledger, cursor);
+            assertThat(reply.readByte())
+                    .as("status of sequencer %d for ledger %d at %s", sequencer, ledger, cursor)
+                    .isEqualTo(Slice.STATUS_OK);
+            byte[] actual =
+                    Arrays.copyOfRange(reply.getArray(), reply.getOffset(), reply.getOffset() + reply.getRemaining());
+            LogCursor.decode(reply);
+            LogCursor end = LogCursor.decode(reply);
+            assertThat(actual).isEqualTo(publishedLog.encodeSlice(ledger, cursor, end));
+            cursor = end;
+        }
+    }
+
+    /** Waits for a quiet group, and checks every acknowledgement against the published log. */
+    void checkAcknowledgements() {
+        waitUntilPlaced();
+        scheduler.runFor(SECOND);
+        gateways.forEach(publishedLog::checkSession);
+        assertThat(getStatus(findLeader()).position())
+                .isEqualTo(publishedLog.getEnd().position());
+    }
+
+    private void send(SimulatedProcess process, int sequencer, ByteWriter message) {
+        process.execute(() -> process.connect(sequencer).send(message));
+    }
+}

@@ -1,0 +1,203 @@
+package com.hexmoor.server.sequencer;
+
+import static com.hexmoor.server.sequencer.SequencerGroup.EUR;
+import static com.hexmoor.server.sequencer.SequencerGroup.USD;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Seeded faults on the sequencer group alone, at a much higher rate than a whole cluster allows. The properties
+ * sequencer.firstSeed and sequencer.seedCount select other seeds.
+ */
+class SequencerSimulationTest {
+    private static final int STEP_COUNT = 150;
+
+    @Test
+    void keepsEveryAcknowledgedChunk() {
+        long firstSeed = Long.getLong("sequencer.firstSeed", 0);
+        LongStream.range(firstSeed, firstSeed + Long.getLong("sequencer.seedCount", 200))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        new Run(seed).run();
+                    } catch (RuntimeException | AssertionError failure) {
+                        throw new AssertionError("seed=" + seed + " failed", failure);
+                    }
+                });
+    }
+
+    private static final class Run {
+        private static final int NONE = -1;
+
+        private final SplittableRandom random;
+        private final SequencerGroup group;
+        private final SimulatedDisk[] oldDisks = new SimulatedDisk[3];
+        private final LogCursor[] durableCursors = {LogCursor.START, LogCursor.START};
+
+        /** The sequencer that has lost data and not yet recovered; the rule tolerates one at a time. */
+        private int damagedSequencer = NONE;
+
+        private long damageNanos;
+
+        Run(long seed) {
+            random = new SplittableRandom(seed);
+            group = new SequencerGroup(
+                    seed,
+                    Map.of(
+                            "log_segment_bytes", Integer.toString(random.nextInt(256, 4000)),
+                            "log_cache_bytes", Integer.toString(random.nextInt(4000)),
+                            "slice_max_bytes", Integer.toString(random.nextInt(1, 4000))));
+            group.cluster.getNetwork().setMeanLatencyNanos(random.nextLong(MILLISECOND / 10, 5 * MILLISECOND));
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                group.getMachine(sequencer).setTaskDelayNanos(random.nextLong(MILLISECOND / 10, 10 * MILLISECOND));
+                oldDisks[sequencer] = group.getMachine(sequencer).getDisk().copy();
+            }
+        }
+
+        void run() {
+            for (int step = 0; step < STEP_COUNT; step++) {
+                for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+                    submitWork();
+                    group.scheduler.runFor(random.nextLong(random.nextInt(4) == 0 ? 200 * MILLISECOND : MILLISECOND));
+                }
+                injectFault(random.nextInt(3));
+            }
+            healAll();
+            // A graceful stop may still have been under way.
+            group.scheduler.runFor(SECOND);
+            healAll();
+            group.waitUntilPlaced();
+            group.waitUntilReady();
+            reportDurable();
+            group.scheduler.runFor(20 * SECOND);
+            group.waitUntilReady();
+            group.checkAcknowledgements();
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                group.checkSlices(sequencer, USD, durableCursors[USD]);
+                group.checkSlices(sequencer, EUR, durableCursors[EUR]);
+            }
+        }
+
+        private void submitWork() {
+            int ledger = random.nextInt(20) == 0 ? EUR : USD;
+            int transferCount = random.nextInt(1, 12);
+            group.runOnGateway(random.nextInt(2), gateway -> gateway.appendTransfers(ledger, transferCount));
+            long acknowledged = group.gateways.stream()
+                    .mapToLong(TestGateway::getLastPlacedPosition)
+                    .max()
+                    .orElseThrow();
+            group.runOnGateway(
+                    random.nextInt(2),
+                    gateway -> gateway.client.requestReadPosition(position -> {
+                        if (position != SequencerClient.NO_POSITION) {
+                            assertThat(position).as("read position").isGreaterThanOrEqualTo(acknowledged);
+                        }
+                    }));
+        }
+
+        private void injectFault(int sequencer) {
+            SimulatedMachine machine = group.getMachine(sequencer);
+            // A restarted node fills the gaps of its log a few seconds after it is ready.
+            if (damagedSequencer != NONE
+                    && group.isReady(damagedSequencer)
+                    && group.getStatus(damagedSequencer).problems().isEmpty()
+                    && group.scheduler.getNowNanos() - damageNanos > 4 * SECOND) {
+                damagedSequencer = NONE;
+            }
+            switch (random.nextInt(24)) {
+                case 0 -> stop(sequencer, false);
+                case 1 -> stop(sequencer, true);
+                case 2 -> List.of(0, 1, 2).forEach(each -> stop(each, true));
+                case 3, 4 -> damageDisk(sequencer);
+                case 5 -> oldDisks[sequencer] = machine.getDisk().copy();
+                case 6 -> runIfActive(machine, machine::pause);
+                case 7 -> runIfActive(machine, machine::shutDown);
+                case 8, 9 -> group.cluster.getNetwork().block(sequencer, (sequencer + random.nextInt(1, 3)) % 3);
+                case 10 -> group.cluster.getNetwork().isolate(sequencer);
+                case 11 -> group.cluster.getNetwork().resetLinks(sequencer, 0.5);
+                case 12 -> machine.setClockOffsetMillis(random.nextLong(-60_000, 60_000));
+                case 13 -> machine.getDisk().crashAfterOperations(random.nextInt(20));
+                case 14, 15 -> {
+                    durableCursors[random.nextInt(8) == 0 ? EUR : USD] = group.publishedLog.getEnd();
+                    reportDurable();
+                }
+                case 16, 17, 18 -> revive(sequencer);
+                default -> healAll();
+            }
+        }
+
+        private void damageDisk(int sequencer) {
+            if (damagedSequencer != NONE && damagedSequencer != sequencer) {
+                return;
+            }
+            stop(sequencer, random.nextBoolean());
+            damagedSequencer = sequencer;
+            SimulatedMachine machine = group.getMachine(sequencer);
+            SimulatedDisk disk = machine.getDisk();
+            disk.cancelPendingFaults();
+            List<String> paths = disk.listPaths();
+            String path = paths.isEmpty() ? "log/term" : paths.get(random.nextInt(paths.size()));
+            int size = paths.isEmpty() ? 0 : disk.getSize(path);
+            switch (size == 0 ? 0 : random.nextInt(5)) {
+                case 0 -> machine.setDisk(new SimulatedDisk(random.split()));
+                case 1 -> machine.setDisk(oldDisks[sequencer].copy());
+                case 2 -> disk.open(path).truncate(random.nextInt(size));
+                case 3 -> disk.delete(path);
+                default -> disk.flipBit(path, random.nextInt(size), random.nextInt(8));
+            }
+            revive(sequencer);
+        }
+
+        private void reportDurable() {
+            for (int ledger = 0; ledger < durableCursors.length; ledger++) {
+                group.reportDurable(ledger, durableCursors[ledger].position(), 3);
+            }
+        }
+
+        private void stop(int sequencer, boolean losesPower) {
+            SimulatedMachine machine = group.getMachine(sequencer);
+            if (machine.getProcess() == null) {
+                return;
+            }
+            if (losesPower) {
+                machine.losePower();
+            } else {
+                machine.crash();
+            }
+        }
+
+        private void revive(int sequencer) {
+            SimulatedMachine machine = group.getMachine(sequencer);
+            if (machine.getProcess() == null) {
+                damageNanos = sequencer == damagedSequencer ? group.scheduler.getNowNanos() : damageNanos;
+                group.start(sequencer);
+            } else if (!machine.isActive()) {
+                machine.resume();
+            }
+        }
+
+        private void healAll() {
+            group.cluster.getNetwork().heal();
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                group.getMachine(sequencer).getDisk().cancelPendingFaults();
+                revive(sequencer);
+            }
+        }
+
+        private static void runIfActive(SimulatedMachine machine, Runnable fault) {
+            if (machine.isActive()) {
+                fault.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package com.hexmoor.server.sequencer;
+
+import static com.hexmoor.server.sequencer.SequencerGroup.EUR;
+import static com.hexmoor.server.sequencer.SequencerGroup.USD;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Retention, slices, damaged files and full disks. */
+class SequencerStorageTest {
+    private SequencerGroup group = new SequencerGroup(1, Map.of());
+
+    @Test
+    void stoppedLedgerPinsOnlyItsSegments() {
+        group.commitChunks(USD, 30);
+        group.commitChunks(EUR, 1);
+        group.commitChunks(USD, 200);
+        reportAllDurable(USD, 3);
+        // The segments that create EUR and hold its chunk, and the newest two or three.
+        assertThat(group.listSegments(0)).hasSizeBetween(4, 5);
+
+        group.getMachine(0).crash();
+        group.getMachine(0).setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+        group.start(0);
+        group.waitUntilReady();
+        group.checkAcknowledgements();
+        group.checkSlices(0, EUR, LogCursor.START);
+        LogCursor middle =
+                group.publishedLog.batches.floorEntry(500L).getValue().end();
+        assertThat(group.fetchSlice(0, USD, middle).readByte()).isEqualTo(Slice.STATUS_TRUNCATED);
+
+        reportAllDurable(USD, 3);
+        reportAllDurable(EUR, 3);
+        assertThat(group.listSegments(0)).hasSizeBetween(2, 3);
+    }
+
+    @Test
+    void keepsSegmentsForSlowestReplicaUpToLimit() {
+        group = new SequencerGroup(1, Map.of("log_lagging_bytes", "20000"));
+        group.commitChunks(USD, 30);
+        reportAllDurable(EUR, 3);
+        reportAllDurable(USD, 2);
+        group.checkSlices(0, USD, LogCursor.START);
+        assertThat(group.getStatus(0).problems()).isEmpty();
+
+        group.commitChunks(USD, 200);
+        reportAllDurable(USD, 2);
+        assertThat(group.listSegments(0)).hasSizeBetween(11, 13);
+        assertThat(group.getStatus(0).problems()).singleElement().asString().contains("slowest replica of USD");
+    }
+
+    @Test
+    void diskUseLevelsOff() {
+        long[] usedBytes = new long[10];
+        for (int round = 0; round < usedBytes.length; round++) {
+            group.commitChunks(USD, 50);
+            reportAllDurable(USD, 3);
+            reportAllDurable(EUR, 3);
+            usedBytes[round] = group.getMachine(0).getDisk().getUsedBytes();
+        }
+        assertThat(usedBytes[9]).isLessThanOrEqualTo(usedBytes[2] + 4000);
+    }
+
+    @Test
+    void refusesCursorOfAnotherLog() {
+        group.commitChunks(USD, 10);
+        group.checkAcknowledgements();
+        LogCursor end = group.publishedLog.getEnd();
+        for (long position : List.of(2L, 3L, end.position())) {
+            assertThat(group.fetchSlice(0, EUR, new LogCursor(position, 42)).readByte())
+                    .isEqualTo(Slice.STATUS_CONTRADICTED);
+        }
+        assertThat(group.fetchSlice(0, USD, end).readByte()).isEqualTo(Slice.STATUS_NOT_REACHED);
+    }
+
+    @Test
+    void repairsBitFlipFoundWhileRunning() {
+        group.commitChunks(USD, 50);
+        group.checkAcknowledgements();
+        group.getMachine(0).getDisk().flipBit(group.listSegments(0).getFirst(), 700, 3);
+        assertThat(group.fetchSlice(0, USD, LogCursor.START).readByte()).isEqualTo(Slice.STATUS_NOT_REACHED);
+
+        group.waitUntil(
+                "the segment is repaired", () -> group.getStatus(0).problems().isEmpty());
+        group.checkSlices(0, USD, LogCursor.START);
+    }
+
+    @Test
+    void survivesPowerLossWithDifferentOldSegmentDamagedOnEveryDisk() {
+        group.commitChunks(USD, 80);
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.getMachine(sequencer).losePower();
+            group.getMachine(sequencer)
+                    .getDisk()
+                    .flipBit(group.listSegments(sequencer).get(sequencer), 700, 3);
+            group.start(sequencer);
+        }
+        group.scheduler.runFor(10 * SECOND);
+        group.commitChunks(USD, 1);
+        group.checkAcknowledgements();
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.checkSlices(sequencer, USD, LogCursor.START);
+        }
+    }
+
+    @Test
+    void refusesChunksWhileDisksAreNearlyFull() {
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.getMachine(sequencer).getDisk().setCapacityBytes(60_000);
+        }
+        TestGateway gateway = group.gateways.getFirst();
+        for (int round = 0; round < 400; round++) {
+            group.runOnGateway(0, _ -> gateway.appendTransfers(USD, 5));
+            group.scheduler.runFor(SECOND / 100);
+        }
+        assertThat(gateway.client.isAcceptingChunks()).isFalse();
+        assertThat(gateway.hasPlacedAll()).isFalse();
+        assertThat(group.getStatus(0).problems()).anyMatch(problem -> problem.contains("log_minimum_free_bytes"));
+
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.getMachine(sequencer).getDisk().setCapacityBytes(1_000_000);
+        }
+        group.checkAcknowledgements();
+    }
+
+    @Test
+    void continuesWhenOnlyLeaderDiskIsFull() {
+        int leader = group.findLeader();
+        group.getMachine(leader).getDisk().setCapacityBytes(40_000);
+        group.scheduler.runFor(SECOND);
+        group.commitChunks(USD, 300);
+        group.checkAcknowledgements();
+        assertThat(group.findLeader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void refusesDiskOfAnotherCluster() {
+        group.getMachine(0).crash();
+        SimulatedDisk disk = group.getMachine(0).getDisk();
+        List<String> paths = disk.listPaths();
+        var other = new SimulatedCluster(1, SequencerGroup.createConfig(new UUID(2, 2), Map.of()));
+        other.getMachine(0).setDisk(disk);
+        assertThatThrownBy(() -> {
+                    other.getMachine(0).start(SequencerNode::new);
+                    other.getScheduler().runFor(SECOND);
+                })
+                .hasStackTraceContaining("belongs to cluster " + new UUID(1, 1));
+        assertThat(disk.listPaths()).isEqualTo(paths);
+    }
+
+    private void reportAllDurable(int ledger, int zoneCount) {
+        group.scheduler.runFor(SECOND / 10);
+        group.reportDurable(ledger, group.publishedLog.getEnd().position(), zoneCount);
+        group.scheduler.runFor(SECOND);
+    }
+}

@@ -1,0 +1,77 @@
+package com.hexmoor.server.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.sequencer.SessionTable.Placement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node around a {@link SequencerClient} that records what it sent and what was acknowledged. */
+final class TestGateway implements Node, SequencerClient.Listener {
+    final long session;
+    final SequencerClient client;
+    final List<byte[]> chunks = new ArrayList<>();
+    final List<Placement> placements = new ArrayList<>();
+
+    TestGateway(NodeRuntime runtime) {
+        session = runtime.getRandom().nextLong() | 1;
+        client = new SequencerClient(runtime, session, this);
+    }
+
+    /** Appends a chunk of transferCount distinct transfers on ledger. */
+    void appendTransfers(int ledger, int transferCount) {
+        var records = new ByteWriter();
+        var operation = new Operation();
+        for (int index = 0; index < transferCount; index++) {
+            operation.resetTransfer(session, chunks.size() * 10_000L + index);
+            var record = new ByteWriter().writeVarint(TokenTable.ADMIN_PRINCIPAL);
+            OperationCodec.encode(operation.addLeg(ledger, 1, -5).addLeg(ledger, 2, 5), record);
+            records.writeVarint(record.getLength()).writeBytes(record);
+        }
+        chunks.add(records.toByteArray());
+        client.appendChunk(transferCount, records.getArray(), 0, records.getLength());
+    }
+
+    boolean hasPlacedAll() {
+        return placements.size() == chunks.size();
+    }
+
+    long getLastPlacedPosition() {
+        return placements.isEmpty() ? 0 : placements.getLast().firstPosition();
+    }
+
+    @Override
+    public void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis) {
+        assertThat(sequenceNumber).isEqualTo(placements.size() + 1);
+        placements.add(new Placement(sequenceNumber, firstPosition, timeMillis));
+    }
+
+    @Override
+    public void onTokenTableChanged(TokenTable table) {}
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        client.onMessage(link, message.readByte(), message);
+    }
+
+    @Override
+    public void onClosed(Link link) {}
+
+    @Override
+    public long doWork(long nowNanos) {
+        return client.doWork(nowNanos);
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return new NodeStatus(true, false, 0, List.of(), List.of());
+    }
+}
