@@ -14,6 +14,9 @@ final class LogWriter {
     private static final int MAX_SPARE_COUNT = 16;
     private static final long SPACE_CHECK_INTERVAL_NANOS = 500_000_000;
 
+    /** When segments fill faster than this, writing zeros ahead of them would take disk bandwidth from the log. */
+    private static final long PREALLOCATION_DELAY_NANOS = 500_000_000;
+
     private final LogFiles files;
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue preallocationQueue;
@@ -22,6 +25,8 @@ final class LogWriter {
     private final ArrayDeque<Long> spares;
     private long nextSpare;
     private boolean isPreallocating;
+    private boolean hasCreatedSegment;
+    private long nextPreallocationNanos;
 
     private List<Runnable> pendingOperations = new ArrayList<>();
     private List<Runnable> pendingCallbacks = new ArrayList<>();
@@ -87,6 +92,7 @@ final class LogWriter {
 
     void createSegment(Segment segment) {
         Long spare = spares.poll();
+        hasCreatedSegment = true;
         pendingOperations.add(() -> files.createSegment(segment, spare));
     }
 
@@ -128,7 +134,7 @@ final class LogWriter {
 
     /** Starts the next group if none is in flight. */
     void flush(long nowNanos) {
-        maintainSpares();
+        maintainSpares(nowNanos);
         boolean checksSpace = nowNanos >= nextSpaceCheckNanos || appendedBytes - bytesAtSpaceCheck > segmentBytes / 4;
         if (isWriting || (pendingOperations.isEmpty() && !checksSpace)) {
             return;
@@ -160,12 +166,19 @@ final class LogWriter {
                 });
     }
 
-    private void maintainSpares() {
+    private void maintainSpares(long nowNanos) {
         while (freeBytes < minimumFreeBytes && !spares.isEmpty()) {
             long spare = spares.removeFirst();
             pendingOperations.add(() -> files.deleteSpare(spare));
         }
-        if (spares.isEmpty() && !isPreallocating && freeBytes > minimumFreeBytes + 2L * segmentBytes) {
+        if (hasCreatedSegment) {
+            hasCreatedSegment = false;
+            nextPreallocationNanos = nowNanos + PREALLOCATION_DELAY_NANOS;
+        }
+        if (spares.isEmpty()
+                && !isPreallocating
+                && nowNanos >= nextPreallocationNanos
+                && freeBytes > minimumFreeBytes + 2L * segmentBytes) {
             long spare = nextSpare++;
             isPreallocating = true;
             preallocationQueue.execute(() -> files.preallocateSpare(spare, segmentBytes), () -> {

@@ -135,6 +135,11 @@ public final class Raft {
         repair.setNeededGaps(gaps);
     }
 
+    /** Returns whether every needed gap is filled, or was requested from every peer without success. */
+    public boolean isRepairSettled() {
+        return repair.isSettled();
+    }
+
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, int type, ByteReader message) {
         switch (type) {

@@ -34,6 +34,7 @@ final class SegmentRepair {
     private boolean isWriting;
     private long nextRequestNanos;
     private int attemptCount;
+    private int remainingAttemptCount;
 
     SegmentRepair(RaftState state, BackgroundQueue readQueue) {
         this.state = state;
@@ -43,7 +44,16 @@ final class SegmentRepair {
     }
 
     void setNeededGaps(List<Raft.IndexRange> gaps) {
-        neededGaps = gaps;
+        if (!gaps.equals(neededGaps)) {
+            neededGaps = gaps;
+            remainingAttemptCount = gaps.size() * state.peers.size();
+            nextRequestNanos = requestLink == null ? 0 : nextRequestNanos;
+        }
+    }
+
+    /** Returns whether every needed gap is filled, or was requested from every peer without success. */
+    boolean isSettled() {
+        return remainingAttemptCount == 0 && requestLink == null && !isWriting;
     }
 
     List<Raft.IndexRange> findDamagedSegments() {
@@ -66,8 +76,10 @@ final class SegmentRepair {
         var ranges = new ArrayList<>(findDamagedSegments());
         ranges.addAll(neededGaps);
         if (ranges.isEmpty() || log.getDiskSpace() != DiskSpace.SUFFICIENT) {
+            remainingAttemptCount = 0;
             return;
         }
+        remainingAttemptCount = Math.max(0, remainingAttemptCount - 1);
         int peerCount = state.peers.size();
         attemptCount = (attemptCount + 1) % (peerCount * ranges.size());
         Raft.IndexRange range = ranges.get(attemptCount / peerCount);
@@ -103,7 +115,7 @@ final class SegmentRepair {
             return;
         }
         requestLink = null;
-        nextRequestNanos = state.runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+        nextRequestNanos = state.runtime.getNanoTime() + (remainingAttemptCount > 0 ? 0 : RETRY_INTERVAL_NANOS);
         List<LogEntry> entries = RaftMessage.decodeEntries(message);
         if (entries.isEmpty()) {
             return;

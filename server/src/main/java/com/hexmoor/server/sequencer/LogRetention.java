@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 final class LogRetention {
     private static final long CHECK_INTERVAL_NANOS = 200_000_000;
 
-    /** Replicas report about once a second; before that, every gap would look needed. */
+    /** Replicas report about once a second; before that, every gap looks needed. */
     private static final long FIRST_REPORTS_NANOS = 3_000_000_000L;
 
     /** The replicas of one ledger and their latest reports. A rebuilt replica reports a lower position. */
@@ -59,6 +59,7 @@ final class LogRetention {
     private final long maxLaggingBytes;
     private final long startNanos;
     private long nextCheckNanos;
+    private boolean hasRecovered;
     private List<Raft.IndexRange> neededGaps = List.of();
 
     LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log) {
@@ -84,16 +85,23 @@ final class LogRetention {
 
     /** Drops the segments that nobody needs, and requests the missing ones that a ledger does. */
     void checkSegments(long nowNanos) {
-        if (nowNanos >= nextCheckNanos) {
+        boolean isRecovering = !hasRecovered && raft.isTrusted();
+        if (nowNanos >= nextCheckNanos || isRecovering) {
             nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
             List<Segment> segments = List.copyOf(log.getSegments().values());
-            neededGaps = nowNanos - startNanos < FIRST_REPORTS_NANOS ? List.of() : findNeededGaps(segments);
+            neededGaps = raft.isTrusted() ? findNeededGaps(segments) : List.of();
             raft.setNeededGaps(neededGaps);
+            hasRecovered |= isRecovering && raft.isRepairSettled();
             dropSegments(segments);
         }
     }
 
-    void addProblems(List<String> problems) {
+    /** Returns whether, since the restart, this node has copied the needed segments that its peers could supply. */
+    boolean hasRecovered() {
+        return hasRecovered;
+    }
+
+    void addProblems(List<String> problems, long nowNanos) {
         List<String> unprotected = IntStream.range(0, ledgers.size())
                 .filter(ledger -> ledgers.get(ledger).slowestPosition < ledgers.get(ledger).unprotectedPosition)
                 .mapToObj(ledgerCodes::get)
@@ -102,7 +110,7 @@ final class LogRetention {
             problems.add("The log no longer protects the slowest replica of " + String.join(", ", unprotected)
                     + ", which lags by more than log_lagging_bytes and must copy from a sibling.");
         }
-        if (!neededGaps.isEmpty()) {
+        if (!neededGaps.isEmpty() && nowNanos - startNanos > FIRST_REPORTS_NANOS) {
             problems.add(
                     "The log lacks entries before index " + neededGaps.getLast().toIndex()
                             + " that a majority of some ledger's replicas has not reported durable; asking the peers.");

@@ -97,8 +97,8 @@ public final class SequencerNode implements Node {
     public NodeStatus getStatus() {
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
-        retention.addProblems(problems);
-        boolean isReady = raft.isTrusted() && raft.isCurrent() && (!raft.isLeader() || raft.hasHealthyQuorum());
+        retention.addProblems(problems, runtime.getNanoTime());
+        boolean isReady = retention.hasRecovered() && raft.isCurrent() && (!raft.isLeader() || raft.hasHealthyQuorum());
         return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems);
     }
 

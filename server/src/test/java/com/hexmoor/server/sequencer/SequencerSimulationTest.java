@@ -47,8 +47,6 @@ class SequencerSimulationTest {
         /** The sequencer that has lost data and not yet recovered; the rule tolerates one at a time. */
         private int damagedSequencer = NONE;
 
-        private long damageNanos;
-
         Run(long seed) {
             random = new SplittableRandom(seed);
             group = new SequencerGroup(
@@ -107,11 +105,7 @@ class SequencerSimulationTest {
 
         private void injectFault(int sequencer) {
             SimulatedMachine machine = group.getMachine(sequencer);
-            // A restarted node fills the gaps of its log a few seconds after it is ready.
-            if (damagedSequencer != NONE
-                    && group.isReady(damagedSequencer)
-                    && group.getStatus(damagedSequencer).problems().isEmpty()
-                    && group.scheduler.getNowNanos() - damageNanos > 4 * SECOND) {
+            if (damagedSequencer != NONE && group.isReady(damagedSequencer)) {
                 damagedSequencer = NONE;
             }
             switch (random.nextInt(24)) {
@@ -179,7 +173,6 @@ class SequencerSimulationTest {
         private void revive(int sequencer) {
             SimulatedMachine machine = group.getMachine(sequencer);
             if (machine.getProcess() == null) {
-                damageNanos = sequencer == damagedSequencer ? group.scheduler.getNowNanos() : damageNanos;
                 group.start(sequencer);
             } else if (!machine.isActive()) {
                 machine.resume();
