@@ -1,0 +1,151 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Stands in for a relay and its zone's ledgers. It commits every operation, in order and at a limited rate, and
+ * reports the queueing delay as the lag of the first ledger.
+ */
+final class ScriptedRelay implements Node {
+    static final ClusterHealth.Ledger HEALTHY = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(8));
+
+    /** A real replica reports to its relay at this interval. */
+    private static final long HEALTH_INTERVAL_NANOS = 50 * Scheduler.MILLISECOND;
+
+    private record QueuedChunk(
+            long session, long firstPosition, int operationCount, long arrivalNanos, long doneNanos) {}
+
+    /** A READ_BALANCES message that the test answers. */
+    record BalanceRead(Link gateway, long minPosition, List<Long> tokens) {
+        void sendItem(int index, long position, int state, long balance) {
+            var results = new ResultStream();
+            results.addBalance(tokens.get(index), position, state, balance, 0);
+            sendResults(gateway, results);
+        }
+    }
+
+    /** Replaces the reported health of a ledger. */
+    final Map<Integer, ClusterHealth.Ledger> healthOverrides = new HashMap<>();
+
+    final List<BalanceRead> balanceReads = new ArrayList<>();
+    long nanosPerOperation;
+    long chunkCount;
+
+    private final NodeRuntime runtime;
+    private final PeerLinks peerLinks;
+    private final Map<Long, Link> gateways = new LinkedHashMap<>();
+    private final ArrayDeque<QueuedChunk> queue = new ArrayDeque<>();
+    private Link sequencerLink;
+    private long position;
+    private long nextHealthNanos;
+
+    ScriptedRelay(NodeRuntime runtime) {
+        this.runtime = runtime;
+        peerLinks = new PeerLinks(runtime);
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        switch (message.readByte()) {
+            case MessageType.SUBSCRIBE_RESULTS -> gateways.put(message.readLong(), link);
+            case MessageType.BATCHES -> {
+                message.readVarint();
+                while (message.hasRemaining()) {
+                    queueBatch(Batch.decode(message));
+                }
+            }
+            case MessageType.READ_BALANCES -> {
+                var read = new BalanceRead(link, message.readVarint(), new ArrayList<>());
+                while (message.hasRemaining()) {
+                    read.tokens.add(message.readVarint());
+                    message.readVarint();
+                    message.readVarint();
+                }
+                balanceReads.add(read);
+            }
+            default -> link.close();
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {}
+
+    @Override
+    public long doWork(long nowNanos) {
+        Link link = peerLinks.getLink(runtime.getSelf().zone());
+        if (!link.equals(sequencerLink)) {
+            sequencerLink = link;
+            link.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(position));
+        }
+        while (!queue.isEmpty() && queue.getFirst().doneNanos <= nowNanos) {
+            QueuedChunk chunk = queue.removeFirst();
+            var results = new ResultStream();
+            for (int offset = 0; offset < chunk.operationCount; offset++) {
+                results.addOutcome(chunk.firstPosition + offset, Outcome.COMMITTED, 0, 0);
+            }
+            sendResults(gateways.get(chunk.session), results);
+        }
+        if (nowNanos >= nextHealthNanos) {
+            nextHealthNanos = nowNanos + HEALTH_INTERVAL_NANOS;
+            sendHealth(queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivalNanos);
+        }
+        return queue.isEmpty() ? nextHealthNanos : Math.min(nextHealthNanos, queue.getFirst().doneNanos);
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return new NodeStatus(true, false, position, List.of(), List.of());
+    }
+
+    private void queueBatch(Batch batch) {
+        long nowNanos = runtime.getNanoTime();
+        for (Batch.Chunk chunk : batch.chunks()) {
+            if (gateways.containsKey(chunk.session())) {
+                var results = new ResultStream();
+                results.addPlacement(chunk.sequenceNumber(), position + 1, batch.timeMillis());
+                sendResults(gateways.get(chunk.session()), results);
+                long startNanos = queue.isEmpty() ? nowNanos : queue.getLast().doneNanos;
+                long doneNanos = startNanos + nanosPerOperation * chunk.operationCount();
+                queue.add(new QueuedChunk(chunk.session(), position + 1, chunk.operationCount(), nowNanos, doneNanos));
+                chunkCount++;
+            }
+            position += chunk.operationCount();
+        }
+    }
+
+    private void sendHealth(long lagNanos) {
+        var first = new ClusterHealth.Ledger(
+                true, (int) (lagNanos / Scheduler.MILLISECOND), false, List.of(), HEALTHY.liveNodes());
+        List<ClusterHealth.Ledger> ledgers = IntStream.range(0, Operations.LEDGERS.size())
+                .mapToObj(ledger -> healthOverrides.getOrDefault(ledger, ledger == 0 ? first : HEALTHY))
+                .toList();
+        ByteWriter out = new ByteWriter().writeByte(MessageType.HEALTH);
+        new ClusterHealth(position, ledgers).encode(out);
+        gateways.values().forEach(gateway -> gateway.send(out));
+    }
+
+    private static void sendResults(Link gateway, ResultStream results) {
+        ByteWriter out = new ByteWriter().writeByte(MessageType.RESULTS);
+        results.drainTo(out);
+        gateway.send(out);
+    }
+}

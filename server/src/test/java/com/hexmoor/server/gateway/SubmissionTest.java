@@ -1,0 +1,194 @@
+package com.hexmoor.server.gateway;
+
+import static com.hexmoor.server.gateway.Operations.EUR;
+import static com.hexmoor.server.gateway.Operations.GBP;
+import static com.hexmoor.server.gateway.Operations.USD;
+import static com.hexmoor.server.gateway.Operations.createBalanceRead;
+import static com.hexmoor.server.gateway.Operations.createOpening;
+import static com.hexmoor.server.gateway.Operations.createTransfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SubmissionTest {
+    private final GatewayFixture fixture = GatewayFixture.startCluster(Map.of("gateway_chunk_bytes", "4096"));
+    private final FrameClient client = fixture.admin;
+
+    @Test
+    void badOperationsDoNotAffectTheOthersInTheirFrame() {
+        byte[] valid = Operations.encode(createTransfer(1, USD, 1, 2, 10));
+        long first = client.sendItems(
+                FrameClient.TIMEOUT_MILLIS,
+                List.of(
+                        Arrays.copyOf(valid, valid.length - 1),
+                        Arrays.copyOf(valid, valid.length + 1),
+                        Operations.encode(createTransfer(2, USD, 1, 2, 10).addLeg(USD, 3, 1)),
+                        valid,
+                        Operations.encode(createTransfer(3, USD, 1, 2, 5000))));
+
+        assertThat(client.waitForResult(first).code()).isEqualTo(ErrorCode.INVALID_TRANSFER);
+        assertThat(client.waitForResult(first + 1).message()).contains("1 extra bytes");
+        assertThat(client.waitForResult(first + 2).code()).isEqualTo(ErrorCode.UNBALANCED_LEGS);
+        assertThat(client.waitForResult(first + 3).outcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(client.waitForResult(first + 4).outcome())
+                .isEqualTo(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0));
+    }
+
+    @Test
+    void frameWithBrokenFramingHasNoEffect() {
+        client.sendFrame(out -> {
+            SubmitFrame.writeHeader(out, 100, FrameClient.TIMEOUT_MILLIS);
+            SubmitFrame.writeOperation(out, createTransfer(1, USD, 1, 2, 10));
+            out.writeVarint(99);
+        });
+
+        assertThat(client.waitForGoodbye().code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        FrameClient other = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
+        assertThat(other.submitOperation(createTransfer(1, USD, 1, 2, 10)).outcome())
+                .isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void duplicateInAnotherEncodingReturnsTheOriginalPositionAndTime() {
+        FrameClient.Result original = client.submitOperation(createTransfer(7, USD, 1, 2, 10));
+        fixture.runForMillis(20);
+        // The general form, with an unused ledger, of the transfer that the canonical encoding writes as a pair.
+        ByteWriter item = new ByteWriter().writeByte(Operation.TRANSFER).writeByte(2);
+        item.writeVarint(EUR)
+                .writeVarint(USD)
+                .writeLong(0)
+                .writeLong(7)
+                .writeByte(2)
+                .writeByte(0);
+        item.writeByte(1)
+                .writeVarint(1)
+                .writeSignedVarint(-10)
+                .writeByte(1)
+                .writeVarint(2)
+                .writeSignedVarint(10);
+
+        FrameClient.Result repeat =
+                client.waitForResult(client.sendItems(FrameClient.TIMEOUT_MILLIS, List.of(item.toByteArray())));
+
+        assertThat(repeat.outcome()).isEqualTo(Outcome.markDuplicate(Outcome.COMMITTED));
+        assertThat(repeat.position()).isEqualTo(original.position());
+        assertThat(repeat.timeMillis()).isEqualTo(original.timeMillis());
+    }
+
+    @Test
+    void keepsOrderAndRefusesNothingAcrossAnElection() {
+        client.results.clear();
+        for (int frame = 0; frame < 100; frame++) {
+            if (frame == 30) {
+                fixture.findLeader().crash();
+            }
+            long firstId = 1 + frame * 200L;
+            client.sendOperations(
+                    FrameClient.TIMEOUT_MILLIS,
+                    LongStream.range(firstId, firstId + 200)
+                            .mapToObj(id -> createTransfer(id, (int) (id % 3), 1, 1, 1))
+                            .toArray(Operation[]::new));
+            fixture.runForMillis(10);
+        }
+        client.waitUntil(() -> client.results.size() == 20_000);
+
+        List<FrameClient.Result> results = List.copyOf(new TreeMap<>(client.results).values());
+        assertThat(results).allMatch(result -> result.outcome() == Outcome.COMMITTED);
+        assertThat(results.stream().map(FrameClient.Result::position))
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refusesOnlyWhatWasNeverSentToTheSequencer() {
+        List<SimulatedMachine> sequencers = fixture.findMachines(Role.SEQUENCER);
+        sequencers.forEach(SimulatedMachine::pause);
+        long sent = client.sendOperations(6000, createTransfer(1, USD, 1, 2, 1));
+        fixture.runForMillis(2500);
+        long held = client.sendOperations(6000, createTransfer(2, USD, 1, 2, 10));
+
+        assertThat(client.waitForResult(held).code()).isEqualTo(ErrorCode.SEQUENCER_UNAVAILABLE);
+        assertThat(client.waitForResult(sent).code()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(fixture.getGateway(0).getNode().getStatus().ready()).isFalse();
+
+        sequencers.forEach(SimulatedMachine::resume);
+        client.waitUntil(() -> fixture.getGateway(0).getNode().getStatus().ready());
+        fixture.runForMillis(1000);
+        assertThat(client.submitOperation(createTransfer(2, USD, 1, 2, 10)).outcome())
+                .isEqualTo(Outcome.COMMITTED);
+        assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).outcome())
+                .isEqualTo(Outcome.markDuplicate(Outcome.COMMITTED));
+    }
+
+    @Test
+    void waitingOperationTimesOutAloneAndItsLedgerIsThenRefused() {
+        fixture.cluster.getMachines().stream()
+                .filter(machine -> machine.getConfig().ledgers().contains(GBP))
+                .forEach(SimulatedMachine::pause);
+        long first = client.sendOperations(3000, createTransfer(1, GBP, 1, 2, 1), createTransfer(2, USD, 1, 2, 1));
+
+        assertThat(client.waitForResult(first + 1).outcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(client.results).doesNotContainKey(first);
+        assertThat(client.waitForResult(first).code()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(client.waitForResult(first).message()).contains("is sequenced", "3000 ms");
+
+        List<FrameClient.Result> results = client.submitOperations(
+                createTransfer(3, USD, 1, 2, 1).addCondition(GBP, 1, 0, 9), createTransfer(4, EUR, 1, 2, 1));
+        assertThat(results.get(0).code()).isEqualTo(ErrorCode.LEDGER_UNAVAILABLE);
+        assertThat(results.get(1).outcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(client.getFailureCode(createBalanceRead(0, GBP, 1))).isEqualTo(ErrorCode.LEDGER_UNAVAILABLE);
+        NodeStatus status = fixture.getGateway(0).getNode().getStatus();
+        assertThat(status.ready()).isTrue();
+        assertThat(status.problems()).singleElement().asString().contains("GBP");
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
+                .isZero();
+    }
+
+    @Test
+    void fetchesOutcomesFromReplicasWhenNoRelayDeliversThem() {
+        FrameClient.Result original = client.submitOperation(createTransfer(1, USD, 1, 2, 1));
+        for (SimulatedMachine relay : fixture.findMachines(Role.RELAY)) {
+            fixture.cluster
+                    .getNetwork()
+                    .block(
+                            relay.getConfig().index(),
+                            fixture.getGateway(0).getSelf().index());
+        }
+
+        List<FrameClient.Result> results = client.submitOperations(
+                createTransfer(1, USD, 1, 2, 1),
+                createTransfer(2, USD, 1, 2, 1).addLeg(EUR, 1, -5000).addLeg(EUR, 2, 5000),
+                createOpening(GBP, 77, 0));
+
+        assertThat(results.get(0).position()).isEqualTo(original.position());
+        assertThat(results.get(1).outcome()).isEqualTo(Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 2));
+        assertThat(results.get(2).outcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_outcome_fetches_total"))
+                .isPositive();
+    }
+
+    @Test
+    void gracefulStopAnswersAdmittedOperations() {
+        long number = client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 1));
+        client.waitUntil(() -> fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight") == 1);
+        SimulatedMachine gateway = fixture.findMachines(Role.GATEWAY).getFirst();
+
+        gateway.shutDown();
+
+        assertThat(client.waitForResult(number).outcome()).isEqualTo(Outcome.COMMITTED);
+        client.waitUntil(() -> gateway.getProcess() == null);
+    }
+}
