@@ -6,39 +6,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The id index's entries that are not yet in a run. Each key prefix has an append-only shard, so an insertion is a
- * sequential write; hash chains through the shard serve the few lookups that pass the filter. Threads may use distinct
- * partitions concurrently.
+ * sequential write, and the few lookups that pass the filter scan one shard. Threads may use distinct partitions
+ * concurrently.
  */
 final class IdBuffer implements IdSource {
-    /** An entry and its share of the chain heads. */
-    static final int BYTES_PER_ENTRY = 17;
+    static final int BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
     private static final int SHARD_ENTRY_BITS = 14;
-    private static final int CHUNK_ENTRY_BITS = 8;
-    private static final int CHUNK_MASK = (1 << CHUNK_ENTRY_BITS) - 1;
-    private static final int LINK_HALF_BITS = 16;
-    private static final int LINK_HALF_MASK = (1 << LINK_HALF_BITS) - 1;
+    private static final int MAX_CHUNK_ENTRIES = 1024;
+    private static final int HIGH_KEY_BITS = KEY_BITS - Integer.SIZE;
+    private static final long HIGH_KEY_MASK = (1L << HIGH_KEY_BITS) - 1;
     /** Keeps the partitions' counts in separate cache lines. */
     private static final int COUNT_STRIDE = 16;
 
-    /** An entry is two longs, the key and the location, whose low 16 bits each hold half of the chain link. */
+    /** An entry is the key's low 32 bits, which a lookup scans, and (location << 16 | the key's high 16 bits). */
     private static final class Shard {
-        /** Each chain's newest entry index plus 1, or 0. */
-        final int[] heads;
-
-        long[][] chunks;
+        int[][] keyChunks = new int[1][];
+        long[][] locationChunks = new long[1][];
         int count;
 
-        Shard(int[] heads, long[][] chunks, int count) {
-            this.heads = heads;
-            this.chunks = chunks;
-            this.count = count;
+        Shard copy() {
+            var copy = new Shard();
+            copy.keyChunks = keyChunks;
+            copy.locationChunks = locationChunks;
+            copy.count = count;
+            return copy;
         }
     }
 
     private final int capacity;
     private final int shardShift;
-    private final int chainCount;
+    private final int chunkShift;
+    private final int chunkMask;
     private final @Nullable Shard[] shards;
     private final long[] partitionCounts = new long[(IdIndex.PARTITION_COUNT + 1) * COUNT_STRIDE];
 
@@ -46,45 +45,46 @@ final class IdBuffer implements IdSource {
     IdBuffer(int capacity) {
         this.capacity = capacity;
         int shardCount = Math.max(IdIndex.PARTITION_COUNT, Integer.highestOneBit(capacity >>> SHARD_ENTRY_BITS));
+        int chunkEntries = Math.clamp(Integer.highestOneBit(capacity / shardCount / 16), 4, MAX_CHUNK_ENTRIES);
         this.shards = new Shard[shardCount];
         this.shardShift = KEY_BITS - Integer.numberOfTrailingZeros(shardCount);
-        this.chainCount = Integer.highestOneBit(capacity / shardCount / 8 | 1);
+        this.chunkShift = Integer.numberOfTrailingZeros(chunkEntries);
+        this.chunkMask = chunkEntries - 1;
     }
 
     void add(long key, long location) {
         Shard shard = shards[(int) (key >>> shardShift)];
         if (shard == null) {
-            shard = new Shard(new int[chainCount], new long[1][], 0);
+            shard = new Shard();
             shards[(int) (key >>> shardShift)] = shard;
         }
-        int index = shard.count++;
-        if ((index & CHUNK_MASK) == 0) {
-            allocateChunk(shard, index >>> CHUNK_ENTRY_BITS);
+        int chunk = shard.count >>> chunkShift;
+        int offset = shard.count++ & chunkMask;
+        if (offset == 0) {
+            allocateChunk(shard, chunk);
         }
-        int chain = (int) key & (chainCount - 1);
-        int link = shard.heads[chain];
-        shard.heads[chain] = index + 1;
-        long[] chunk = shard.chunks[index >>> CHUNK_ENTRY_BITS];
-        int offset = 2 * (index & CHUNK_MASK);
-        chunk[offset] = key << LINK_HALF_BITS | (link & LINK_HALF_MASK);
-        chunk[offset + 1] = location << LINK_HALF_BITS | link >>> LINK_HALF_BITS;
+        shard.keyChunks[chunk][offset] = (int) key;
+        shard.locationChunks[chunk][offset] = location << HIGH_KEY_BITS | key >>> Integer.SIZE;
         partitionCounts[(IdIndex.getPartition(key << (Long.SIZE - KEY_BITS)) + 1) * COUNT_STRIDE]++;
     }
 
-    /** Returns the newest location of key that satisfies isMatch, or -1. */
+    /** Returns a location of key that satisfies isMatch, or -1. Newer chunks are searched first. */
     long find(long key, LongPredicate isMatch) {
         Shard shard = shards[(int) (key >>> shardShift)];
         if (shard == null) {
             return -1;
         }
-        for (int link = shard.heads[(int) key & (chainCount - 1)]; link != 0; ) {
-            long[] chunk = shard.chunks[(link - 1) >>> CHUNK_ENTRY_BITS];
-            int offset = 2 * ((link - 1) & CHUNK_MASK);
-            long location = chunk[offset + 1] >>> LINK_HALF_BITS;
-            if (chunk[offset] >>> LINK_HALF_BITS == key && isMatch.test(location)) {
-                return location;
+        for (int chunk = (shard.count - 1) >> chunkShift; chunk >= 0; chunk--) {
+            int[] keys = shard.keyChunks[chunk];
+            int length = Math.min(keys.length, shard.count - (chunk << chunkShift));
+            for (int offset = indexOf(keys, 0, length, (int) key);
+                    offset < length;
+                    offset = indexOf(keys, offset + 1, length, (int) key)) {
+                long word = shard.locationChunks[chunk][offset];
+                if ((word & HIGH_KEY_MASK) == key >>> Integer.SIZE && isMatch.test(word >>> HIGH_KEY_BITS)) {
+                    return word >>> HIGH_KEY_BITS;
+                }
             }
-            link = (int) chunk[offset + 1] << LINK_HALF_BITS | ((int) chunk[offset] & LINK_HALF_MASK);
         }
         return -1;
     }
@@ -104,7 +104,7 @@ final class IdBuffer implements IdSource {
         System.arraycopy(partitionCounts, 0, snapshot.partitionCounts, 0, partitionCounts.length);
         for (int index = 0; index < shards.length; index++) {
             Shard shard = shards[index];
-            snapshot.shards[index] = shard == null ? null : new Shard(shard.heads, shard.chunks, shard.count);
+            snapshot.shards[index] = shard == null ? null : shard.copy();
         }
         return snapshot;
     }
@@ -116,7 +116,8 @@ final class IdBuffer implements IdSource {
 
     /** Like {@link #readRange}, without the entries that an earlier snapshot of this buffer holds. */
     void readRangeSince(@Nullable IdBuffer snapshot, long fromKey, long toKey, IdEntries into) {
-        for (int index = (int) (fromKey >>> shardShift); index <= (toKey - 1) >>> shardShift; index++) {
+        int lastIndex = (int) ((toKey - 1) >>> shardShift);
+        for (int index = (int) (fromKey >>> shardShift); index <= lastIndex; index++) {
             Shard shard = shards[index];
             Shard earlier = snapshot == null ? null : snapshot.shards[index];
             if (shard != null) {
@@ -130,32 +131,42 @@ final class IdBuffer implements IdSource {
         Arrays.fill(partitionCounts, 0);
         for (Shard shard : shards) {
             if (shard != null) {
-                Arrays.fill(shard.heads, 0);
                 shard.count = 0;
             }
         }
     }
 
-    private static void allocateChunk(Shard shard, int chunkIndex) {
-        if (chunkIndex == shard.chunks.length) {
-            shard.chunks = Arrays.copyOf(shard.chunks, 2 * chunkIndex);
+    private static int indexOf(int[] values, int fromIndex, int toIndex, int value) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            if (values[index] == value) {
+                return index;
+            }
         }
-        if (shard.chunks[chunkIndex] == null) {
-            shard.chunks[chunkIndex] = new long[2 << CHUNK_ENTRY_BITS];
+        return toIndex;
+    }
+
+    private void allocateChunk(Shard shard, int chunk) {
+        if (chunk == shard.keyChunks.length) {
+            shard.keyChunks = Arrays.copyOf(shard.keyChunks, 2 * chunk);
+            shard.locationChunks = Arrays.copyOf(shard.locationChunks, 2 * chunk);
+        }
+        if (shard.keyChunks[chunk] == null) {
+            shard.keyChunks[chunk] = new int[chunkMask + 1];
+            shard.locationChunks[chunk] = new long[chunkMask + 1];
         }
     }
 
-    private static void readShard(Shard shard, int firstIndex, long fromKey, long toKey, IdEntries into) {
+    private void readShard(Shard shard, int firstIndex, long fromKey, long toKey, IdEntries into) {
         into.ensureSpace(shard.count - firstIndex);
         long[] keys = into.keys;
         long[] locations = into.locations;
         int count = into.count;
         for (int index = firstIndex; index < shard.count; index++) {
-            long[] chunk = shard.chunks[index >>> CHUNK_ENTRY_BITS];
-            int offset = 2 * (index & CHUNK_MASK);
-            long key = chunk[offset] >>> LINK_HALF_BITS;
+            long word = shard.locationChunks[index >>> chunkShift][index & chunkMask];
+            long key = (word & HIGH_KEY_MASK) << Integer.SIZE
+                    | Integer.toUnsignedLong(shard.keyChunks[index >>> chunkShift][index & chunkMask]);
             keys[count] = key;
-            locations[count] = chunk[offset + 1] >>> LINK_HALF_BITS;
+            locations[count] = word >>> HIGH_KEY_BITS;
             // Adds 1 if fromKey <= key < toKey; a branch here would be unpredictable.
             count += (int) ((~(key - fromKey) & (key - toKey)) >>> 63);
         }

@@ -1,94 +1,92 @@
 package com.hexmoor.server.storage;
 
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One blocked Bloom filter over every key of the id index, so a fresh id costs one 64-byte block however many runs
- * exist. It consists of equal pages, one for each key prefix, and grows by linear hashing: a page is replaced by two
- * that are rebuilt from the index's entries. Threads may use distinct partitions concurrently.
+ * One blocked Bloom filter over every key of the id index, so a fresh id costs one cache line however many runs exist.
+ * It consists of equal pages, one for each key prefix, and grows by linear hashing: a page is replaced by two that are
+ * rebuilt from the index's entries. Threads may use distinct partitions concurrently.
+ *
+ * <p>Pages are parts of large slabs. With an array for each page, the bounds check would be a second cache miss.
  */
 final class IdFilter {
-    private static final int BLOCK_LONGS = 8;
-    private static final int ARRAY_HEADER_BYTES = 16;
     private static final int BITS_PER_KEY = 40;
     private static final int OVERLOAD_BITS_PER_KEY = 16;
     private static final int MAX_PAGES_PER_SPLIT = 4;
+    private static final int MAX_SLAB_PAGES = 128;
+    private static final int INITIAL_DEPTH = Integer.numberOfTrailingZeros(IdIndex.PARTITION_COUNT);
+    /** G1 puts a large array at a region boundary, so after its 16-byte header this index starts a cache line. */
+    private static final int SLAB_START = 6;
+
+    private static final int OFFSET_SHIFT = 32;
+    private static final int SHIFT_MASK = 63;
+    private static final long[] UNALLOCATED = new long[0];
+
+    private record Page(long[] slab, int offset) {}
 
     private final int pageBlockCount;
     private final int maxPageCount;
-    private final ArrayDeque<long[]> sparePages = new ArrayDeque<>();
-    private final IdEntries backgroundEntries = new IdEntries();
     private final IdEntries recentEntries = new IdEntries();
 
-    /** Maps a key prefix to its page. A page that is not yet split at this depth appears twice. */
-    private long[] @Nullable [] directory = new long[IdIndex.PARTITION_COUNT][];
+    // These belong to the background thread from the start of a split to its end.
+    private final ArrayDeque<Page> freePages = new ArrayDeque<>();
+    private final IdEntries backgroundEntries = new IdEntries();
 
-    private int directoryShift = IdSource.KEY_BITS - Integer.numberOfTrailingZeros(IdIndex.PARTITION_COUNT);
+    // The directory maps a key prefix to a page; a page that is not yet split at this depth appears twice. A layout
+    // is (the page's offset in its slab << 32 | the left shift that removes the page's prefix from a key).
+    private long[][] slabs = new long[IdIndex.PARTITION_COUNT][];
+    private long[] layouts = new long[IdIndex.PARTITION_COUNT];
+    private int directoryShift = IdSource.KEY_BITS - INITIAL_DEPTH;
     private int pageCount = IdIndex.PARTITION_COUNT;
 
     IdFilter(long memoryBytes) {
-        long pageBytes = Math.clamp(Long.highestOneBit(memoryBytes / 128), 128, 256 << 10);
-        // One block less than a power of two, so that pages with their headers pack into garbage collector regions.
-        this.pageBlockCount = (int) (pageBytes / (BLOCK_LONGS * Long.BYTES)) - 1;
-        long heapBytesPerPage = (long) pageBlockCount * BLOCK_LONGS * Long.BYTES + ARRAY_HEADER_BYTES;
+        long pageBytes = Math.clamp(Long.highestOneBit(memoryBytes / 128), 2 * BloomBlock.BYTES, 256 << 10);
+        // One block less than a power of two, so that a slab with its header fills whole garbage collector regions.
+        this.pageBlockCount = (int) (pageBytes / BloomBlock.BYTES) - 1;
         this.maxPageCount =
-                Math.clamp(memoryBytes / heapBytesPerPage - 2 * MAX_PAGES_PER_SPLIT, IdIndex.PARTITION_COUNT, 1 << 20);
+                Math.clamp(memoryBytes / getPageBytes() - 2 * MAX_PAGES_PER_SPLIT, IdIndex.PARTITION_COUNT, 1 << 20);
+        Arrays.fill(slabs, UNALLOCATED);
     }
 
-    /** Loads key's block, which may straddle two cache lines. */
     long prefetch(long key) {
-        long[] page = directory[(int) (key >>> directoryShift)];
-        int offset = getBlockOffset(key);
-        return page == null ? 0 : page[offset] + page[offset + BLOCK_LONGS - 1];
+        int index = getDirectoryIndex(key);
+        return loadBlock(slabs[index], getBlockOffset(layouts[index], key));
     }
 
     /** Like {@link #prefetch} for the first count hashes, which it overwrites. */
     long prefetchAll(long[] hashes, int count) {
         for (int item = 0; item < count; item++) {
             long key = hashes[item] >>> (Long.SIZE - IdSource.KEY_BITS);
-            hashes[item] = (key >>> directoryShift) << 32 | getBlockOffset(key);
+            int index = getDirectoryIndex(key);
+            hashes[item] = (long) index << 32 | getBlockOffset(layouts[index], key);
         }
         long sum = 0;
         for (int item = 0; item < count; item++) {
-            long[] page = directory[(int) (hashes[item] >>> 32)];
-            int offset = (int) hashes[item];
-            sum += page == null ? 0 : page[offset] + page[offset + BLOCK_LONGS - 1];
+            sum += loadBlock(slabs[(int) (hashes[item] >>> 32)], (int) hashes[item]);
         }
         return sum;
     }
 
     /** Adds key, and returns true if it was certainly absent. */
     boolean add(long key) {
-        long[] page = directory[(int) (key >>> directoryShift)];
-        if (page == null) {
-            page = new long[pageBlockCount * BLOCK_LONGS];
-            directory[(int) (key >>> directoryShift)] = page;
+        int index = getDirectoryIndex(key);
+        if (slabs[index].length == 0) {
+            allocateInitialPage(index);
         }
-        return setBits(page, key) != 0;
+        return BloomBlock.add(slabs[index], getBlockOffset(layouts[index], key), key);
     }
 
     boolean mayContain(long key) {
-        long[] page = directory[(int) (key >>> directoryShift)];
-        if (page == null) {
-            return false;
-        }
-        int offset = getBlockOffset(key);
-        long pattern = computePattern(key);
-        long missingBits = 0;
-        for (int word = 0; word < BLOCK_LONGS; word++) {
-            missingBits |= ~page[offset + word] & (1L << (pattern >>> (42 - 6 * word)));
-        }
-        return missingBits == 0;
+        int index = getDirectoryIndex(key);
+        return slabs[index].length != 0 && BloomBlock.mayContain(slabs[index], getBlockOffset(layouts[index], key), key);
     }
 
     long getBytes() {
-        return (long) pageCount * pageBlockCount * BLOCK_LONGS * Long.BYTES;
+        return pageCount * getPageBytes();
     }
 
     boolean needsSplit(long entryCount) {
@@ -104,50 +102,46 @@ final class IdFilter {
     void load(List<? extends IdSource> sources, long entryCount, WorkerPool workers) {
         pageCount = getTargetPageCount(entryCount);
         int depth = Integer.SIZE - Integer.numberOfLeadingZeros(pageCount - 1);
-        directory = new long[1 << depth][];
+        slabs = new long[1 << depth][];
+        layouts = new long[1 << depth];
         directoryShift = IdSource.KEY_BITS - depth;
-        int firstUnsplitIndex = 2 * pageCount - directory.length;
-        int partitionSpan = directory.length / IdIndex.PARTITION_COUNT;
-        var corruption = new AtomicReference<@Nullable CorruptDataException>();
-        for (int index = 0; index < directory.length; index++) {
-            boolean isShared = index > firstUnsplitIndex && index % 2 == 1;
-            directory[index] = isShared ? directory[index - 1] : new long[pageBlockCount * BLOCK_LONGS];
-        }
-        workers.runAll(IdIndex.PARTITION_COUNT, partition -> {
-            int firstIndex = partition * partitionSpan;
-            long[][] pages = Arrays.copyOfRange(directory, firstIndex, firstIndex + partitionSpan);
-            try {
-                new PageRange(pages, firstIndex, depth).addSources(sources, new IdEntries());
-            } catch (CorruptDataException exception) {
-                corruption.set(exception);
+        int firstUnsplitIndex = 2 * pageCount - slabs.length;
+        for (int index = 0, allocatedCount = 0; index < slabs.length; index++) {
+            if (index > firstUnsplitIndex && index % 2 == 1) {
+                slabs[index] = slabs[index - 1];
+                layouts[index] = layouts[index - 1];
+            } else {
+                Page page = takePage(allocatedCount++);
+                slabs[index] = page.slab;
+                layouts[index] = createLayout(page.offset, index < firstUnsplitIndex ? depth : depth - 1);
             }
-        });
-        CorruptDataException exception = corruption.get();
-        if (exception != null) {
-            throw exception;
         }
+        int span = slabs.length / IdIndex.PARTITION_COUNT;
+        workers.runAll(IdIndex.PARTITION_COUNT, partition -> {
+            var range = new PageRange(partition * span, span, depth);
+            System.arraycopy(slabs, range.firstIndex, range.pageSlabs, 0, span);
+            System.arraycopy(layouts, range.firstIndex, range.pageLayouts, 0, span);
+            range.addSources(sources, new IdEntries());
+        });
     }
 
     /** Returns the replacements of the next pages to split. One split may be in progress at a time. */
     PageRange startSplit(long entryCount) {
         int levelPageCount = Integer.highestOneBit(pageCount);
         int splitCount = Math.min(getTargetPageCount(entryCount), 2 * levelPageCount) - pageCount;
-        long[][] pages = new long[2 * Math.min(splitCount, MAX_PAGES_PER_SPLIT)][];
-        for (int index = 0; index < pages.length && !sparePages.isEmpty(); index++) {
-            pages[index] = sparePages.pop();
-        }
         return new PageRange(
-                pages, 2 * (pageCount - levelPageCount), Integer.numberOfTrailingZeros(levelPageCount) + 1);
+                2 * (pageCount - levelPageCount),
+                2 * Math.min(splitCount, MAX_PAGES_PER_SPLIT),
+                Integer.numberOfTrailingZeros(levelPageCount) + 1);
     }
 
     /** Fills split's pages from immutable sources. This is the only method for the background thread. */
     void buildSplit(PageRange split, List<IdSource> sources) {
-        for (int index = 0; index < split.pages.length; index++) {
-            if (split.pages[index] == null) {
-                split.pages[index] = new long[pageBlockCount * BLOCK_LONGS];
-            } else {
-                Arrays.fill(split.pages[index], 0);
-            }
+        for (int index = 0; index < split.pageSlabs.length; index++) {
+            Page page = takePage(pageCount + index);
+            Arrays.fill(page.slab, page.offset, page.offset + pageBlockCount * BloomBlock.LONGS, 0);
+            split.pageSlabs[index] = page.slab;
+            split.pageLayouts[index] = createLayout(page.offset, split.depth);
         }
         split.addSources(sources, backgroundEntries);
     }
@@ -160,48 +154,45 @@ final class IdFilter {
 
     /** Replaces pages by split, which must hold every key of its range. */
     void finishSplit(PageRange split) {
-        if (pageCount == directory.length) {
-            long[][] doubled = new long[2 * pageCount][];
-            for (int index = 0; index < pageCount; index++) {
-                long[] page = directory[index];
-                doubled[2 * index] = page == null ? new long[pageBlockCount * BLOCK_LONGS] : page;
-                doubled[2 * index + 1] = doubled[2 * index];
-            }
-            directory = doubled;
-            directoryShift--;
+        if (pageCount == slabs.length) {
+            doubleDirectory();
         }
-        for (int index = 0; index < split.pages.length; index += 2) {
-            sparePages.push(directory[split.firstIndex + index]);
+        int count = split.pageSlabs.length;
+        for (int index = split.firstIndex; index < split.firstIndex + count; index += 2) {
+            freePages.push(new Page(slabs[index], (int) (layouts[index] >>> OFFSET_SHIFT)));
         }
-        System.arraycopy(split.pages, 0, directory, split.firstIndex, split.pages.length);
-        pageCount += split.pages.length / 2;
+        System.arraycopy(split.pageSlabs, 0, slabs, split.firstIndex, count);
+        System.arraycopy(split.pageLayouts, 0, layouts, split.firstIndex, count);
+        pageCount += count / 2;
     }
 
-    /** The pages of consecutive key prefixes of depth bits. */
+    /** Directory entries for consecutive key prefixes of depth bits. */
     final class PageRange {
-        private final long[][] pages;
+        private final long[][] pageSlabs;
+        private final long[] pageLayouts;
         private final int firstIndex;
         private final int depth;
         private final long fromKey;
         private final long toKey;
 
-        private PageRange(long[][] pages, int firstIndex, int depth) {
-            this.pages = pages;
+        private PageRange(int firstIndex, int count, int depth) {
+            this.pageSlabs = new long[count][];
+            this.pageLayouts = new long[count];
             this.firstIndex = firstIndex;
             this.depth = depth;
             this.fromKey = (long) firstIndex << (IdSource.KEY_BITS - depth);
-            this.toKey = (long) (firstIndex + pages.length) << (IdSource.KEY_BITS - depth);
+            this.toKey = (long) (firstIndex + count) << (IdSource.KEY_BITS - depth);
         }
 
-        // Two pages at a time stay in the cache while every source is added to them.
+        // One page at a time stays in the cache while every source is added to it.
         private void addSources(List<? extends IdSource> sources, IdEntries entries) {
-            long pairSpan = 1L << (IdSource.KEY_BITS - depth + 1);
-            for (long pairKey = fromKey; pairKey < toKey; pairKey += pairSpan) {
+            long pageSpan = 1L << (IdSource.KEY_BITS - depth);
+            for (long pageKey = fromKey; pageKey < toKey; pageKey += pageSpan) {
                 for (IdSource source : sources) {
-                    int rangeDepth = IdEntries.getRangeDepth(source.getEntryCount());
-                    long step = Math.min(pairSpan, 1L << (IdSource.KEY_BITS - rangeDepth));
-                    for (long key = pairKey; key < Math.min(pairKey + pairSpan, toKey); key += step) {
-                        source.readRange(key, Math.min(key + step, toKey), entries);
+                    int rangeDepth = Math.max(depth, IdEntries.getRangeDepth(source.getEntryCount()));
+                    long step = 1L << (IdSource.KEY_BITS - rangeDepth);
+                    for (long key = pageKey; key < pageKey + pageSpan; key += step) {
+                        source.readRange(key, key + step, entries);
                         drainEntries(entries);
                     }
                 }
@@ -211,46 +202,75 @@ final class IdFilter {
         private void drainEntries(IdEntries entries) {
             long[] keys = entries.keys;
             int shift = IdSource.KEY_BITS - depth;
-            for (int index = 0; index < entries.count; index++) {
-                setBits(pages[(int) (keys[index] >>> shift) - firstIndex], keys[index]);
+            for (int item = 0; item < entries.count; item++) {
+                long key = keys[item];
+                int index = (int) (key >>> shift) - firstIndex;
+                BloomBlock.add(pageSlabs[index], getBlockOffset(pageLayouts[index], key), key);
             }
             entries.count = 0;
         }
     }
 
+    private long getPageBytes() {
+        return (long) pageBlockCount * BloomBlock.BYTES;
+    }
+
     private int getTargetPageCount(long entryCount) {
-        long pageBits = (long) pageBlockCount * BLOCK_LONGS * Long.SIZE;
-        return Math.clamp(entryCount * BITS_PER_KEY / pageBits, IdIndex.PARTITION_COUNT, maxPageCount);
+        long targetBytes = entryCount * BITS_PER_KEY / Byte.SIZE;
+        return Math.clamp(targetBytes / getPageBytes(), IdIndex.PARTITION_COUNT, maxPageCount);
     }
 
-    private int getBlockOffset(long key) {
-        return (int) (((key & 0xF_FFFF) * pageBlockCount) >>> 20) * BLOCK_LONGS;
+    private int getDirectoryIndex(long key) {
+        return (int) (key >>> directoryShift);
     }
 
-    /** Returns a bit index of 6 bits for each word of the block. */
-    private static long computePattern(long key) {
-        long product = key * 0x9E3779B97F4A7C15L;
-        return product ^ (product >>> 32);
+    private static long createLayout(int pageOffset, int depth) {
+        return (long) pageOffset << OFFSET_SHIFT | (Long.SIZE - IdSource.KEY_BITS + depth);
     }
 
-    /** Sets one bit in each word of key's block, and returns non-zero if any was clear. */
-    private long setBits(long[] page, long key) {
-        int offset = getBlockOffset(key);
-        long pattern = computePattern(key);
-        return setBit(page, offset + 7, pattern)
-                | setBit(page, offset, pattern >>> 42)
-                | setBit(page, offset + 1, pattern >>> 36)
-                | setBit(page, offset + 2, pattern >>> 30)
-                | setBit(page, offset + 3, pattern >>> 24)
-                | setBit(page, offset + 4, pattern >>> 18)
-                | setBit(page, offset + 5, pattern >>> 12)
-                | setBit(page, offset + 6, pattern >>> 6);
+    // Blocks follow key order, so adding a sorted run sweeps through the page.
+    private int getBlockOffset(long layout, long key) {
+        int block = (int) Math.unsignedMultiplyHigh(key << (layout & SHIFT_MASK), pageBlockCount);
+        return (int) (layout >>> OFFSET_SHIFT) + block * BloomBlock.LONGS;
     }
 
-    private static long setBit(long[] page, int index, long bitIndex) {
-        long word = page[index];
-        long updated = word | 1L << bitIndex;
-        page[index] = updated;
-        return word ^ updated;
+    // Loads both ends, because a block of a small slab may straddle two cache lines.
+    private static long loadBlock(long[] slab, int offset) {
+        return slab.length == 0 ? 0 : slab[offset] + slab[offset + BloomBlock.LONGS - 1];
+    }
+
+    private void allocateInitialPage(int index) {
+        slabs[index] = new long[pageBlockCount * BloomBlock.LONGS];
+        layouts[index] = createLayout(0, INITIAL_DEPTH);
+    }
+
+    /** Returns a free page. A new slab grows with usedPageCount, and stays within the budget. */
+    private Page takePage(int usedPageCount) {
+        if (freePages.isEmpty()) {
+            int slabPages = Math.min(
+                    Math.clamp(Integer.highestOneBit(usedPageCount / 2), 1, MAX_SLAB_PAGES),
+                    maxPageCount + MAX_PAGES_PER_SPLIT - usedPageCount);
+            int pageLongs = pageBlockCount * BloomBlock.LONGS;
+            long[] slab = new long[SLAB_START + slabPages * pageLongs];
+            for (int offset = SLAB_START; offset < slab.length; offset += pageLongs) {
+                freePages.add(new Page(slab, offset));
+            }
+        }
+        return freePages.remove();
+    }
+
+    private void doubleDirectory() {
+        long[][] doubledSlabs = new long[2 * pageCount][];
+        long[] doubledLayouts = new long[2 * pageCount];
+        for (int index = 0; index < doubledSlabs.length; index++) {
+            if (slabs[index / 2].length == 0) {
+                allocateInitialPage(index / 2);
+            }
+            doubledSlabs[index] = slabs[index / 2];
+            doubledLayouts[index] = layouts[index / 2];
+        }
+        slabs = doubledSlabs;
+        layouts = doubledLayouts;
+        directoryShift--;
     }
 }

@@ -49,7 +49,7 @@ public final class IdIndex {
     public IdIndex(NodeRuntime runtime, String directory, byte @Nullable [] manifest, long memoryBytes) {
         this.queue = new StorageQueue(runtime, "id-index");
         this.runSet = new IdRunSet(runtime.getDisk(), queue, directory, Math.max(1, memoryBytes / 2048));
-        int defaultCapacity = Math.clamp(memoryBytes / 14 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
+        int defaultCapacity = Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
         this.bufferCapacity = runtime.getCluster().settings().getInt("id_buffer_entries", defaultCapacity);
         this.activeBuffer = new IdBuffer(bufferCapacity);
         // The rest holds two buffers, the runs' block indexes and the scratch space of background jobs.
