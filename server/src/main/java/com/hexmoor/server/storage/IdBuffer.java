@@ -77,12 +77,15 @@ final class IdBuffer implements IdSource {
         for (int chunk = (shard.count - 1) >> chunkShift; chunk >= 0; chunk--) {
             int[] keys = shard.keyChunks[chunk];
             int length = Math.min(keys.length, shard.count - (chunk << chunkShift));
-            for (int offset = indexOf(keys, 0, length, (int) key);
-                    offset < length;
-                    offset = indexOf(keys, offset + 1, length, (int) key)) {
-                long word = shard.locationChunks[chunk][offset];
-                if ((word & HIGH_KEY_MASK) == key >>> Integer.SIZE && isMatch.test(word >>> HIGH_KEY_BITS)) {
-                    return word >>> HIGH_KEY_BITS;
+            if (!containsValue(keys, length, (int) key)) {
+                continue;
+            }
+            long[] words = shard.locationChunks[chunk];
+            for (int offset = 0; offset < length; offset++) {
+                if (keys[offset] == (int) key
+                        && (words[offset] & HIGH_KEY_MASK) == key >>> Integer.SIZE
+                        && isMatch.test(words[offset] >>> HIGH_KEY_BITS)) {
+                    return words[offset] >>> HIGH_KEY_BITS;
                 }
             }
         }
@@ -136,13 +139,14 @@ final class IdBuffer implements IdSource {
         }
     }
 
-    private static int indexOf(int[] values, int fromIndex, int toIndex, int value) {
-        for (int index = fromIndex; index < toIndex; index++) {
-            if (values[index] == value) {
-                return index;
-            }
+    // The compiler vectorizes a minimum, but not a loop that exits early.
+    private static boolean containsValue(int[] values, int length, int value) {
+        int pattern = value ^ Integer.MIN_VALUE;
+        int minimum = Integer.MAX_VALUE;
+        for (int index = 0; index < length; index++) {
+            minimum = Math.min(minimum, values[index] ^ pattern);
         }
-        return toIndex;
+        return minimum == Integer.MIN_VALUE;
     }
 
     private void allocateChunk(Shard shard, int chunk) {

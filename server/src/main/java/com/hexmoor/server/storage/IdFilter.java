@@ -82,7 +82,8 @@ final class IdFilter {
 
     boolean mayContain(long key) {
         int index = getDirectoryIndex(key);
-        return slabs[index].length != 0 && BloomBlock.mayContain(slabs[index], getBlockOffset(layouts[index], key), key);
+        return slabs[index].length != 0
+                && BloomBlock.mayContain(slabs[index], getBlockOffset(layouts[index], key), key);
     }
 
     long getBytes() {

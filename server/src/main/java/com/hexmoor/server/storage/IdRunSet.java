@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** The id index's files: the live runs, the jobs that write and merge them, and the manifests that retain them. */
 final class IdRunSet {
     private static final int MANIFEST_VERSION = 1;
-    /** Paces a job so that on one core it takes about a fifth of the time from the node thread. */
+    /** Paces a job so that it leaves most of a shared core to the node thread. */
     private static final long STEP_INTERVAL_NANOS = 8_000_000;
 
     private static final int UNPACED_RUN_COUNT = 24;
