@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -24,6 +25,7 @@ public final class TextFiles {
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        return new InputStreamReader(stream, Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"));
+        return new InputStreamReader(
+                stream, Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8")));
     }
 }
