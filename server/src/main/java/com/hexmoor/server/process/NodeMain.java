@@ -4,7 +4,6 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
-import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -45,9 +44,8 @@ public final class NodeMain {
         // By default the JVM remembers a replaced machine's old address for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        if (System.getProperty("io.netty.leakDetection.level") == null) {
-            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        }
+        System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+        System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
         ClusterConfig stored = ClusterToml.read(files.getClusterFile());
         ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(overrides));
         var log = new EventLog(nodeId, parseLevel(cluster.settings().getString("log_level", "info")), System.err);

@@ -54,6 +54,10 @@ record TlsContexts(SslContext toNodes, SslContext fromNodes, SslContext fromClie
     }
 
     private static SslContext build(SslProvider provider, SslContextBuilder builder) throws SSLException {
-        return builder.sslProvider(provider).protocols("TLSv1.3").build();
+        // The key store exists only in memory, where the default type's key derivation would just delay the start.
+        return builder.keyStoreType("JKS")
+                .sslProvider(provider)
+                .protocols("TLSv1.3")
+                .build();
     }
 }
