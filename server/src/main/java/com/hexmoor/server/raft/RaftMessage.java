@@ -47,7 +47,7 @@ sealed interface RaftMessage {
                         in.readBoolean(),
                         in.readVarint(),
                         in.readBoolean(),
-                        DiskSpace.valueOf(in.readString()));
+                        DiskSpace.decode(in));
             case TIMEOUT_NOW -> new TimeoutNow(term);
             default -> throw new MalformedDataException("unknown Raft message type=" + type);
         };
@@ -131,7 +131,7 @@ sealed interface RaftMessage {
         public void encode(ByteWriter out) {
             out.writeByte(APPEND_REPLY).writeVarint(term).writeVarint(stream).writeVarint(round);
             out.writeBoolean(isAccepted).writeVarint(index).writeBoolean(isTrusted);
-            out.writeString(diskSpace.name());
+            diskSpace.encode(out);
         }
     }
 

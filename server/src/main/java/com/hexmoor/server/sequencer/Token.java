@@ -15,7 +15,7 @@ public record Token(
         long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {
     void encode(ByteWriter out) {
         out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
-        out.writeString(role.name());
+        out.writeByte(role.getWireValue());
         scope.encode(out);
         out.writeBoolean(revoked);
     }
@@ -26,7 +26,7 @@ public record Token(
                 in.readString(),
                 in.readString(),
                 in.readVarint(),
-                TokenRole.valueOf(in.readString()),
+                TokenRole.decode(in),
                 Scope.decode(in),
                 in.readBoolean());
     }

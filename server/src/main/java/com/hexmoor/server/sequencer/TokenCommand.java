@@ -18,7 +18,7 @@ sealed interface TokenCommand {
     static TokenCommand decode(ByteReader in) {
         boolean isCreation = in.readBoolean();
         return isCreation
-                ? new Create(in.readString(), in.readString(), TokenRole.valueOf(in.readString()), Scope.decode(in))
+                ? new Create(in.readString(), in.readString(), TokenRole.decode(in), Scope.decode(in))
                 : new Revoke(in.readVarint());
     }
 
@@ -35,7 +35,7 @@ sealed interface TokenCommand {
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeBoolean(true).writeString(hash).writeString(principal).writeString(role.name());
+            out.writeBoolean(true).writeString(hash).writeString(principal).writeByte(role.getWireValue());
             scope.encode(out);
         }
     }

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** Elections, the restart rule, reads and tokens. All durations are on the simulated clock. */
 class SequencerFailoverTest {
+    private static final String COMMIT_INDEX = "hexmoor_raft_commit_index";
+    private static final String LAST_INDEX = "hexmoor_raft_last_index";
+
     private SequencerGroup group = new SequencerGroup(1, Map.of());
 
     @Test
@@ -50,12 +53,12 @@ class SequencerFailoverTest {
     @Test
     void keepsLeaderWhenIsolatedFollowerReturns() {
         int leader = group.findLeader();
-        double term = readTerm(leader);
+        double term = readMetric(leader, "hexmoor_raft_term");
         group.cluster.getNetwork().isolate((leader + 1) % 3);
         group.scheduler.runFor(10 * SECOND);
         group.cluster.getNetwork().heal();
         group.waitUntilReady();
-        assertThat(readTerm(leader)).isEqualTo(term);
+        assertThat(readMetric(leader, "hexmoor_raft_term")).isEqualTo(term);
     }
 
     @Test
@@ -70,6 +73,39 @@ class SequencerFailoverTest {
         group.getMachine(leader).resume();
         group.commitChunks(USD, 1);
         group.checkAcknowledgements();
+    }
+
+    @Test
+    void emptyDiskIsTrustedOnlyAfterCatchingUp() {
+        group.commitChunks(USD, 50);
+        int leader = group.findLeader();
+        int follower = (leader + 1) % 3;
+        group.getMachine(follower).crash();
+        group.getMachine(follower).setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+        group.start(follower);
+        group.waitUntil("the follower is trusted", () -> readMetric(follower, "hexmoor_raft_trusted") == 1);
+        assertThat(readMetric(follower, LAST_INDEX)).isEqualTo(readMetric(leader, LAST_INDEX));
+    }
+
+    @Test
+    void commitsEntriesOfEarlierTermOnlyWithOneOfItsOwn() {
+        int leader = group.findLeader();
+        group.getMachine((leader + 1) % 3).crash();
+        group.cluster.getNetwork().block(leader, (leader + 2) % 3);
+        for (int index = 0; index < 30; index++) {
+            group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, 50));
+            group.scheduler.runFor(12 * MILLISECOND);
+        }
+        group.waitUntil("the leader steps down", () -> !group.getStatus(leader).leader());
+        // The blocked appends must be lost, not delivered late.
+        group.scheduler.runFor(20 * SECOND);
+        double oldCommitIndex = readMetric(leader, COMMIT_INDEX);
+        double oldLastIndex = readMetric(leader, LAST_INDEX);
+        assertThat(oldLastIndex).isGreaterThan(oldCommitIndex + 30);
+
+        group.cluster.getNetwork().heal();
+        group.waitUntil("the commit index advances", () -> readMetric(leader, COMMIT_INDEX) > oldCommitIndex);
+        assertThat(readMetric(leader, COMMIT_INDEX)).isGreaterThan(oldLastIndex);
     }
 
     @Test
@@ -197,7 +233,7 @@ class SequencerFailoverTest {
         return longestNanos;
     }
 
-    private double readTerm(int sequencer) {
-        return group.getMachine(sequencer).getRunningProcess().sumMetric("hexmoor_raft_term");
+    private double readMetric(int sequencer, String name) {
+        return group.getMachine(sequencer).getRunningProcess().sumMetric(name);
     }
 }
