@@ -1,21 +1,30 @@
 package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.storage.CheckpointStore;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongUnaryOperator;
 
-/** Measures one account table. Arguments: the account count, and "dense", "random" or the stride of the numbers. */
+/**
+ * Measures one account table and its checkpoint. Arguments: a data directory, the account count, and "dense", "random"
+ * or the stride of the account numbers.
+ */
 public final class AccountTableBenchmark {
+    private static final String DIRECTORY = "checkpoints";
     private static final int GROUP_SIZE = 128;
     private static final int UPDATE_COUNT = 1 << 24;
 
     private AccountTableBenchmark() {}
 
-    public static void main(String[] arguments) {
-        int accountCount = Integer.parseInt(arguments[0]);
-        LongUnaryOperator numbering = parseNumbering(arguments[1]);
+    public static void main(String[] arguments) throws IOException {
+        int accountCount = Integer.parseInt(arguments[1]);
+        LongUnaryOperator numbering = parseNumbering(arguments[2]);
         long emptyHeapBytes = measureHeapBytes();
         var table = new AccountTable();
         long startNanos = System.nanoTime();
@@ -40,13 +49,33 @@ public final class AccountTableBenchmark {
         startNanos = System.nanoTime();
         table.startSnapshot(true, true, (number, balance, limit, state) -> {}).advance(Integer.MAX_VALUE);
         printTime("snapshot scan", startNanos, accountCount);
+        var runtime = new BenchmarkRuntime(Path.of(arguments[0]), 1, Map.of());
+        startNanos = System.nanoTime();
+        writeCheckpoint(runtime, table);
+        printTime("full checkpoint", startNanos, accountCount);
+        try (var file = runtime.getDisk()
+                .open(DIRECTORY + "/" + runtime.getDisk().list(DIRECTORY).getLast())) {
+            System.out.printf("disk: %.1f B per account%n", file.getSize() / (double) accountCount);
+        }
         var copy = new AccountTable();
         startNanos = System.nanoTime();
-        table.startSnapshot(false, false, copy::put).advance(Integer.MAX_VALUE);
-        printTime("snapshot into an empty table", startNanos, accountCount);
+        new CheckpointStore(runtime, DIRECTORY).load(copy::put);
+        printTime("checkpoint load", startNanos, accountCount);
         if (copy.getHash() != table.getHash()) {
             throw new IllegalStateException("copy has hash=" + copy.getHash() + ", expected=" + table.getHash());
         }
+    }
+
+    private static void writeCheckpoint(BenchmarkRuntime runtime, AccountTable table) {
+        CheckpointStore.Writer writer = new CheckpointStore(runtime, DIRECTORY).startCheckpoint(true);
+        AccountTable.Snapshot snapshot = table.startSnapshot(false, true, writer.createVisitor());
+        while (!snapshot.advance(1)) {
+            writer.flush();
+            runtime.runUntil(nowNanos -> Long.MAX_VALUE, () -> !writer.isBacklogged());
+        }
+        var isDurable = new AtomicBoolean();
+        writer.commit(new byte[0], () -> isDurable.set(true));
+        runtime.runUntil(nowNanos -> Long.MAX_VALUE, isDurable::get);
     }
 
     private static long updateGroup(AccountTable table, long[] numbers, int start) {
