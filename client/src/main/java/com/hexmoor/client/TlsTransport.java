@@ -118,7 +118,10 @@ final class TlsTransport implements GatewayTransport {
 
         @Override
         public void flush() {
-            channel.flush();
+            // Flushing before the socket is connected would discard the first TLS record; channelActive flushes.
+            if (channel.isActive()) {
+                channel.flush();
+            }
         }
 
         @Override
@@ -132,6 +135,11 @@ final class TlsTransport implements GatewayTransport {
 
         FrameHandler(Listener listener) {
             this.listener = listener;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            context.flush();
         }
 
         @Override
