@@ -25,6 +25,7 @@ public final class Scheduler {
     private final SplittableRandom random;
     private long nowNanos;
     private long scheduledCount;
+    private long maxEventCount = Long.MAX_VALUE;
     private long traceHash;
     private @Nullable Consumer<String> traceOutput;
 
@@ -42,6 +43,11 @@ public final class Scheduler {
 
     public long getEventCount() {
         return scheduledCount - events.size();
+    }
+
+    /** Fails the run after maxEventCount events, which ends a node that spins or a storm of messages. */
+    public void setMaxEventCount(long maxEventCount) {
+        this.maxEventCount = maxEventCount;
     }
 
     /** Runs action after delayNanos. Events with equal times run in the order scheduled. */
@@ -66,6 +72,10 @@ public final class Scheduler {
             if (event == null || event.timeNanos > deadlineNanos) {
                 nowNanos = deadlineNanos;
                 return false;
+            }
+            if (getEventCount() >= maxEventCount) {
+                throw new AssertionError(
+                        "livelock: maxEventCount=" + maxEventCount + " reached at nowNanos=" + nowNanos);
             }
             events.remove();
             nowNanos = event.timeNanos;

@@ -3,6 +3,7 @@ package com.hexmoor.server.simulation;
 import com.hexmoor.server.config.ClusterConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A machine for every node of a configuration, on one simulated clock and network. No machine runs until the test
@@ -14,6 +15,7 @@ public final class SimulatedCluster {
     private final SimulatedNetwork network;
     private final List<SimulatedMachine> machines;
     private final List<LogEvent> logEvents = new ArrayList<>();
+    private Consumer<LogEvent> logListener = _ -> {};
 
     public SimulatedCluster(long seed, ClusterConfig config) {
         this.config = config;
@@ -49,7 +51,13 @@ public final class SimulatedCluster {
         return logEvents;
     }
 
+    /** logListener runs inside the node's call, so it must only schedule its effects. */
+    public void setLogListener(Consumer<LogEvent> logListener) {
+        this.logListener = logListener;
+    }
+
     void addLogEvent(LogEvent event) {
         logEvents.add(event);
+        logListener.accept(event);
     }
 }

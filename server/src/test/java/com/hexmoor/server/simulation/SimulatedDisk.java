@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ public final class SimulatedDisk implements Disk {
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private int operationsUntilCrash = -1;
-    private boolean failsNextSync;
+    private @Nullable Consumer<SimulatedFile> nextSyncFailure;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -126,9 +127,14 @@ public final class SimulatedDisk implements Disk {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Makes the next file sync fail. As on Linux, the failed sync discards some of the unsynced writes. */
+    /** Makes the next file sync fail and discard some of that file's unsynced writes. */
     public void failNextSync() {
-        failsNextSync = true;
+        nextSyncFailure = file -> file.losePower(random, random.nextDouble());
+    }
+
+    /** Makes the next file sync fail. Its writes stay readable until a power loss, but no later sync stores them. */
+    public void failNextSyncKeepingCache() {
+        nextSyncFailure = SimulatedFile::forgetUnsyncedChanges;
     }
 
     /** Lets operationCount more modifications or syncs succeed, and throws {@link InjectedCrash} at the next one. */
@@ -138,7 +144,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Cancels a pending {@link #failNextSync} or {@link #crashAfterOperations}. */
     public void cancelPendingFaults() {
-        failsNextSync = false;
+        nextSyncFailure = null;
         operationsUntilCrash = -1;
     }
 
@@ -259,9 +265,9 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void sync() {
             countOperation();
-            if (failsNextSync) {
-                failsNextSync = false;
-                getOpenFile().losePower(random, random.nextDouble());
+            if (nextSyncFailure != null) {
+                nextSyncFailure.accept(getOpenFile());
+                nextSyncFailure = null;
                 throw createInjectedError("fsync failed");
             }
             getOpenFile().sync();

@@ -93,6 +93,11 @@ final class SimulatedFile {
         cached.copyFrom(durable);
     }
 
+    /** Marks the unsynced changes as written without writing them. */
+    void forgetUnsyncedChanges() {
+        unsyncedChanges.clear();
+    }
+
     void flipBit(int fileOffset, int bitIndex) {
         cached.bytes[fileOffset] ^= (byte) (1 << bitIndex);
         if (fileOffset < durable.size) {

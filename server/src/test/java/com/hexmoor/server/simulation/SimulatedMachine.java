@@ -3,6 +3,7 @@ package com.hexmoor.server.simulation;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,6 +49,11 @@ public final class SimulatedMachine {
 
     public SimulatedProcess getRunningProcess() {
         return Objects.requireNonNull(process, () -> "node " + config.id() + " is not running");
+    }
+
+    /** Returns the status of the running node. */
+    public NodeStatus getStatus() {
+        return getRunningProcess().getNode().getStatus();
     }
 
     /** Returns true while the process is running and not paused. */

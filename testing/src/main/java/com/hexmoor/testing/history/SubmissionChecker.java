@@ -20,7 +20,9 @@ final class SubmissionChecker {
     private final List<Submission> submissions;
     private final boolean hasHiddenRetries;
     private final Map<Submission.Content, List<LogEntry>> entriesByContent;
-    private final Map<Submission.Content, List<Submission>> submissionsByContent;
+    /** The submissions that were not refused, and so may have been sequenced. */
+    private final Map<Submission.Content, List<Submission>> candidatesByContent;
+
     private final Map<Long, Long> lastPositionByConnection = new HashMap<>();
     private final Set<Long> acknowledgedPositions = new HashSet<>();
 
@@ -31,7 +33,9 @@ final class SubmissionChecker {
         entriesByContent = serial.getLog().stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .collect(Collectors.groupingBy(SubmissionChecker::getContent, LinkedHashMap::new, Collectors.toList()));
-        submissionsByContent = submissions.stream().collect(Collectors.groupingBy(Submission::getContent));
+        candidatesByContent = submissions.stream()
+                .filter(submission -> !submission.isRefused())
+                .collect(Collectors.groupingBy(Submission::getContent));
     }
 
     void checkSubmissions() {
@@ -104,7 +108,7 @@ final class SubmissionChecker {
         require(
                 hasHiddenRetries ? !candidates.isEmpty() : entries.size() <= candidates.size(),
                 "sequenced at most once, and never if refused",
-                () -> entries + " come from " + submissionsByContent.get(content));
+                () -> entries + " come from " + candidates);
         long duplicateCount = candidates.stream()
                 .map(Submission::getResult)
                 .filter(result -> result != null && result.duplicate())
@@ -115,11 +119,8 @@ final class SubmissionChecker {
                 () -> entries + " come from " + candidates);
     }
 
-    /** Returns the submissions of content that may have been sequenced. */
     private List<Submission> findCandidates(Submission.Content content) {
-        return submissionsByContent.getOrDefault(content, List.of()).stream()
-                .filter(submission -> !submission.isRefused())
-                .toList();
+        return candidatesByContent.getOrDefault(content, List.of());
     }
 
     private static Submission.Content getContent(LogEntry entry) {

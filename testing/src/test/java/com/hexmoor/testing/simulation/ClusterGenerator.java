@@ -34,7 +34,7 @@ final class ClusterGenerator {
                 scenario.isOutage() ? ledgerCount : random.drawInt(1, ledgerCount),
                 random.drawInt(1, 3),
                 random.drawInt(needsStandby ? 1 : 0, 2));
-        drawSettings();
+        drawSettings(scenario);
         settings.putAll(overrides);
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),
@@ -42,17 +42,18 @@ final class ClusterGenerator {
         cluster.getNetwork().setMeanLatencyNanos(random.drawLogUniform(50, 5000) * MICROSECOND);
         cluster.getNetwork().setSocketBufferBytes(random.drawLogUniform(64, 1 << 16));
         for (SimulatedMachine machine : cluster.getMachines()) {
+            machine.setMemoryBytes(random.drawLogUniform(64 << 10, 4 << 20));
             machine.setTaskDelayNanos(random.drawLogUniform(20, 5000) * MICROSECOND);
         }
         return cluster;
     }
 
-    private void drawSettings() {
+    private void drawSettings(Scenario scenario) {
         settings.put("scheduling", random.pickElement(List.of("locks", "bounds", "deferred", "deferred", "deferred")));
         settings.put("relay_evaluation", random.drawChance(0.25) ? "off" : "on");
         settings.put("parallel_threshold", random.pickElement(List.of("1", "1", "8", "2048")));
         drawSetting("checkpoint_interval_ms", 20, 3000);
-        drawPowerOfTwo("relay_window_positions", 8, 12);
+        drawPowerOfTwo("relay_window_positions", 5, 12);
         drawPowerOfTwo("history_segment_bytes", 10, 15);
         drawPowerOfTwo("history_page_bytes", 8, 12);
         drawSetting("id_buffer_entries", 4, 256);
@@ -61,7 +62,7 @@ final class ClusterGenerator {
         drawSetting("scan_step_slots", 4, 4096);
         drawSetting("max_inbox_bytes", 2000, 1 << 20);
         drawSetting("relay_message_interval_us", 10, 2000);
-        drawPowerOfTwo("log_segment_bytes", 12, 15);
+        drawPowerOfTwo("log_segment_bytes", 9, 15);
         drawSetting("log_cache_bytes", 100, 1 << 18);
         drawSetting("log_lagging_bytes", 1000, 1 << 20);
         drawSetting("batch_interval_micros", 50, 10_000);
@@ -74,10 +75,30 @@ final class ClusterGenerator {
         if (random.drawChance(0.3)) {
             drawSetting("max_unsettled_per_account", 4, 100);
         }
+        if (scenario == Scenario.RANDOM_FAULTS) {
+            drawStressSettings();
+        }
         if (random.drawChance(0.5)) {
             // Without a reserve, a full disk fails a write instead of causing refusals.
             settings.put("replica_disk_reserve_bytes", "0");
             settings.put("log_minimum_free_bytes", "0");
+        }
+    }
+
+    /** Draws limits and timeouts so tight that they delay or refuse work even when nothing fails. */
+    private void drawStressSettings() {
+        if (random.drawChance(0.5)) {
+            drawSetting("election_timeout_millis", 20, 150);
+        }
+        if (random.drawChance(0.2)) {
+            drawSetting("max_undecided_operations", 4, 200);
+        }
+        if (random.drawChance(0.2)) {
+            drawSetting("gateway_outage_hold_millis", 150, 2000);
+            drawSetting("gateway_max_operations_in_flight", 40, 1000);
+            drawSetting("gateway_max_unplaced_bytes", 2000, 100_000);
+            drawSetting("gateway_min_operations_in_flight", 5, 200);
+            drawSetting("gateway_overload_grace_millis", 10, 1000);
         }
     }
 

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Injects overlapping random faults. Any number of nodes may be down or cut off, but durable data is damaged on at most
- * one sequencer and one replica of each ledger's three, because the promises cover only a minority.
+ * Injects overlapping random faults. Any number of nodes may be down or cut off. Each run enables a random subset of
+ * the faults and of the roles, so that some runs concentrate on one mechanism.
  */
 final class FaultInjector {
     private enum Fault {
@@ -35,18 +36,23 @@ final class FaultInjector {
         CLOCK_JUMP,
         FULL_DISK,
         FAILED_FSYNC,
+        FAILED_FSYNC_KEEPING_CACHE,
         EMPTY_DISK,
         OLD_DISK,
         BIT_FLIP,
         TRUNCATED_FILE
     }
 
+    private static final List<Role> WEIGHTED_ROLES =
+            List.of(Role.SEQUENCER, Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.LEDGER);
+
     private final SimulationContext context;
     private final Supervisor supervisor;
     private final RandomChoices random;
     private final SimulatedNetwork network;
     private final List<Fault> enabledFaults;
-    private final List<SimulatedMachine> damageableMachines;
+    private final List<Role> targetRoles;
+    private final DiskDamage damage;
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private final long maxDurationMillis;
     private boolean healed;
@@ -58,26 +64,22 @@ final class FaultInjector {
         network = context.getCluster().getNetwork();
         enabledFaults = random.shuffleElements(List.of(Fault.values()))
                 .subList(0, (int) random.drawLogUniform(1, Fault.values().length));
-        maxDurationMillis = random.drawLogUniform(200, 6000);
-        int sequencerZone = random.drawInt(0, 2);
-        int ledgerZone = random.drawInt(0, 2);
-        damageableMachines = context.findMachines(node -> switch (node.role()) {
-            case SEQUENCER -> node.zone() == sequencerZone;
-            case LEDGER -> node.zone() == ledgerZone;
-            case STANDBY -> true;
-            case RELAY, GATEWAY -> false;
-        });
+        targetRoles = random.shuffleElements(WEIGHTED_ROLES)
+                .subList(0, (int) random.drawLogUniform(1, WEIGHTED_ROLES.size()));
+        maxDurationMillis = random.drawLogUniform(100, 6000);
+        damage = new DiskDamage(context, supervisor);
     }
 
-    /** Schedules faults at random times within durationNanos. */
+    /** Schedules faults at random times within durationNanos, most of them delayed until a trigger. */
     void scheduleFaults(long durationNanos) {
-        for (long remaining = random.drawLogUniform(2, 40); remaining > 0; remaining--) {
-            Fault fault = random.pickElement(enabledFaults);
-            Runnable action = () -> injectFault(fault);
-            context.getScheduler()
-                    .schedule(
-                            random.source().nextLong(durationNanos),
-                            random.drawChance(0.5) ? action : () -> context.runAfterNextAcknowledgement(action));
+        for (long remaining = random.drawLogUniform(3, 120); remaining > 0; remaining--) {
+            context.getScheduler().schedule(random.source().nextLong(durationNanos), () -> {
+                if (random.drawChance(0.3)) {
+                    injectFault(pickMachine());
+                } else {
+                    context.runOnTrigger(random.pickElement(List.of(Trigger.values())), this::injectAfterTrigger);
+                }
+            });
         }
     }
 
@@ -89,11 +91,19 @@ final class FaultInjector {
         context.getCluster().getMachines().forEach(machine -> machine.getDisk().cancelPendingFaults());
     }
 
-    private void injectFault(Fault fault) {
+    private void injectAfterTrigger(@Nullable SimulatedMachine source) {
+        long delayNanos = random.drawChance(0.4) ? 0 : random.drawLogUniform(MILLISECOND / 20, 200 * MILLISECOND);
+        context.getScheduler()
+                .schedule(
+                        delayNanos,
+                        () -> injectFault(source != null && random.drawChance(0.5) ? source : pickMachine()));
+    }
+
+    private void injectFault(SimulatedMachine machine) {
         if (healed) {
             return;
         }
-        SimulatedMachine machine = pickMachine();
+        Fault fault = random.pickElement(enabledFaults);
         int address = machine.getConfig().index();
         context.getStatistics().addCount("fault." + fault, 1);
         context.getScheduler()
@@ -132,49 +142,26 @@ final class FaultInjector {
                 scheduleRepair(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
             }
             case FAILED_FSYNC -> machine.getDisk().failNextSync();
-            case EMPTY_DISK, OLD_DISK, BIT_FLIP, TRUNCATED_FILE ->
-                damageDisk(fault, random.pickElement(damageableMachines));
-        }
-    }
-
-    private void damageDisk(Fault fault, SimulatedMachine machine) {
-        SimulatedDisk disk = machine.getDisk();
-        if (fault == Fault.EMPTY_DISK) {
-            replaceDisk(machine, new SimulatedDisk(random.source()));
-            return;
-        }
-        if (fault == Fault.OLD_DISK) {
-            SimulatedDisk backup = disk.copy();
-            backup.losePower();
-            scheduleRepair(() -> replaceDisk(machine, backup));
-            return;
-        }
-        List<String> paths =
-                disk.listPaths().stream().filter(path -> disk.getSize(path) > 0).toList();
-        if (paths.isEmpty()) {
-            return;
-        }
-        String path = random.pickElement(paths);
-        int offset = random.drawChance(0.5)
-                ? random.drawInt(0, disk.getSize(path) - 1)
-                : (int) random.drawLogUniform(1, disk.getSize(path)) - 1;
-        context.getScheduler().trace(() -> "damage " + machine.getConfig().id() + " " + path + " offset=" + offset);
-        supervisor.markDamaged(machine);
-        if (fault == Fault.TRUNCATED_FILE || random.drawChance(0.5)) {
-            restartMachine(machine, machine::crash);
-        }
-        if (fault == Fault.BIT_FLIP) {
-            disk.flipBit(path, offset, random.drawInt(0, 7));
-        } else {
-            disk.truncateFile(path, offset);
+            case FAILED_FSYNC_KEEPING_CACHE -> damage.failSyncKeepingCache(damage.pickVictim(machine));
+            case EMPTY_DISK -> replaceDisk(damage.pickVictim(machine), new SimulatedDisk(random.source()));
+            case OLD_DISK -> {
+                SimulatedMachine victim = damage.pickVictim(machine);
+                SimulatedDisk backup = victim.getDisk().copy();
+                backup.losePower();
+                scheduleRepair(() -> replaceDisk(victim, backup));
+            }
+            case BIT_FLIP, TRUNCATED_FILE -> {
+                SimulatedMachine victim = damage.pickVictim(machine);
+                if (fault == Fault.TRUNCATED_FILE || random.drawChance(0.5)) {
+                    restartMachine(victim, victim::crash);
+                }
+                damage.corruptFile(victim, fault == Fault.BIT_FLIP);
+            }
         }
     }
 
     private void replaceDisk(SimulatedMachine machine, SimulatedDisk disk) {
-        context.getScheduler().trace(() -> "damage " + machine.getConfig().id() + " disk replaced");
-        supervisor.markDamaged(machine);
-        restartMachine(machine, machine::losePower);
-        machine.setDisk(disk);
+        restartMachine(machine, () -> damage.replaceDisk(machine, disk));
     }
 
     private void restartMachine(SimulatedMachine machine, Runnable stop) {
@@ -213,14 +200,12 @@ final class FaultInjector {
 
     /** Picks a role first, so that the many ledger nodes do not take most faults; the leader counts as a role. */
     private SimulatedMachine pickMachine() {
-        Role role = random.pickElement(
-                List.of(Role.SEQUENCER, Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.LEDGER));
+        Role role = random.pickElement(targetRoles);
         List<SimulatedMachine> candidates = context.findMachines(
                 node -> node.role() == role || (role == Role.LEDGER && node.role() == Role.STANDBY));
         if (role == Role.SEQUENCER && random.drawChance(0.5)) {
             for (SimulatedMachine candidate : candidates) {
-                if (candidate.isActive()
-                        && candidate.getRunningProcess().getNode().getStatus().leader()) {
+                if (candidate.isActive() && candidate.getStatus().leader()) {
                     return candidate;
                 }
             }

@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -22,11 +23,15 @@ final class FinalAudit {
 
     private final SimulationContext context;
     private final SimulatedClient admin;
+    /** Drawn for a few runs, because the warnings about log retention take seconds to clear. */
+    private final boolean awaitsNoProblems;
+
     private long nextPollNanos;
 
     FinalAudit(SimulationContext context, SimulatedClient admin) {
         this.context = context;
         this.admin = admin;
+        awaitsNoProblems = context.getRandom().drawChance(0.2);
     }
 
     void auditCluster() {
@@ -61,8 +66,9 @@ final class FinalAudit {
             if (!machine.isActive()) {
                 return false;
             }
-            NodeStatus status = machine.getRunningProcess().getNode().getStatus();
+            NodeStatus status = machine.getStatus();
             if (!status.ready()
+                    || (awaitsNoProblems && !status.problems().isEmpty())
                     || status.replicas().size() != machine.getConfig().ledgers().size()) {
                 return false;
             }
@@ -86,7 +92,7 @@ final class FinalAudit {
             long observedPosition = context.getHistory().getObservedPosition();
             Reply reply =
                     call(List.of(new Request.ReadLog(log.size() + 1, limit))).getFirst();
-            boolean hasGrown = log.addAll(ReadRecorder.decodeEntries(context.getLedgers(), (Reply.Records) reply));
+            boolean hasGrown = log.addAll(ReplyMapper.createLogEntries((Reply.Records) reply, context.getLedgers()));
             if (!hasGrown && observedPosition == context.getHistory().getObservedPosition()) {
                 return log;
             }

@@ -29,9 +29,9 @@ final class Outage {
     private final int lostLedger;
     private final String lostCode;
 
-    Outage(SimulationContext context, Scenario scenario, Workload workload) {
+    Outage(SimulationContext context, Workload workload) {
         this.context = context;
-        this.scenario = scenario;
+        scenario = context.getScenario();
         this.workload = workload;
         random = context.getRandom();
         lostLedger = random.drawInt(0, context.getLedgers().getCodes().size() - 1);

@@ -3,27 +3,18 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
-import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountPage;
-import com.hexmoor.protocol.model.AccountState;
-import com.hexmoor.protocol.model.Balances;
 import com.hexmoor.protocol.model.LedgerCodes;
-import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.protocol.model.OperationMapper;
-import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.StatementEntry;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.testing.history.Observation;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,34 +48,20 @@ final class ReadRecorder {
             case Request.ReadBalances read -> recordBalances(read, (Reply.Balances) reply);
             case Request.LookupTransfer lookup ->
                 recordLookup(
-                        lookup, decodeEntries(ledgers, (Reply.Records) reply).getFirst());
+                        lookup,
+                        ReplyMapper.createLogEntries((Reply.Records) reply, ledgers)
+                                .getFirst());
             case Request.ReadStatement read -> recordStatement(read, (Reply.Statement) reply);
             case Request.ListAccounts list -> recordAccounts(list, (Reply.Accounts) reply);
             case Request.ReadTotals read -> recordTotals(read, (Reply.Totals) reply);
             case Request.ReadLog read ->
                 recordRead(
                         Request.LATEST,
-                        new Observation.LogRead(read.fromPosition(), decodeEntries(ledgers, (Reply.Records) reply)));
+                        new Observation.LogRead(
+                                read.fromPosition(), ReplyMapper.createLogEntries((Reply.Records) reply, ledgers)));
             default -> {}
         }
         return highestPosition;
-    }
-
-    static List<LogEntry> decodeEntries(LedgerCodes ledgers, Reply.Records records) {
-        var entries = new ArrayList<LogEntry>();
-        var decoded = new Operation();
-        RecordPage.Cursor cursor = records.page().openCursor();
-        while (cursor.readNext()) {
-            cursor.decodeOperation(decoded);
-            LedgerOperation operation = OperationMapper.createValue(decoded, ledgers);
-            entries.add(new LogEntry(
-                    records.principals().get(cursor.getPrincipal()),
-                    operation,
-                    Result.fromOutcome(
-                            operation.id(), cursor.getOutcome(), cursor.getPosition(), cursor.getTimeMillis()),
-                    cursor.getOriginalPosition()));
-        }
-        return entries;
     }
 
     private void recordFailure(Request request, Reply.Failure failure) {
@@ -101,13 +78,10 @@ final class ReadRecorder {
 
     private void recordBalances(Request.ReadBalances read, Reply.Balances reply) {
         requireEqual(read.accounts().size(), reply.accounts().size(), "one balance per account", reply::toString);
-        var keys = new ArrayList<AccountKey>();
-        var accounts = new ArrayList<@Nullable Account>();
-        for (Request.AccountKey key : read.accounts()) {
-            accounts.add(convertAccount(key.ledger(), reply.accounts().get(keys.size())));
-            keys.add(new AccountKey(ledgers.getCode(key.ledger()), key.account()));
-        }
-        recordRead(read.minPosition(), new Observation.BalanceRead(keys, new Balances(reply.position(), accounts)));
+        List<AccountKey> keys = read.accounts().stream()
+                .map(key -> new AccountKey(ledgers.getCode(key.ledger()), key.account()))
+                .toList();
+        recordRead(read.minPosition(), new Observation.BalanceRead(keys, ReplyMapper.createBalances(reply, keys)));
     }
 
     private void recordLookup(Request.LookupTransfer lookup, @Nullable LogEntry entry) {
@@ -118,16 +92,7 @@ final class ReadRecorder {
     }
 
     private void recordStatement(Request.ReadStatement read, Reply.Statement reply) {
-        var entries = new ArrayList<StatementEntry>();
-        for (Reply.Entry entry : reply.entries()) {
-            entries.add(new StatementEntry(
-                    entry.position(),
-                    Instant.ofEpochMilli(entry.timeMillis()),
-                    new TransferId(entry.idHigh(), entry.idLow()),
-                    entry.reference().orElse(null),
-                    entry.amount(),
-                    entry.balanceAfter()));
-        }
+        List<StatementEntry> entries = ReplyMapper.createStatementPage(reply).entries();
         var key = new AccountKey(ledgers.getCode(read.ledger()), read.account());
         boolean isComplete = reply.nextCursor().isEmpty();
         recordRead(read.minPosition(), new Observation.StatementRead(reply.position(), key, entries, isComplete));
@@ -135,13 +100,9 @@ final class ReadRecorder {
 
     private void recordAccounts(Request.ListAccounts list, Reply.Accounts reply) {
         requirePosition(list.position(), reply.position());
-        List<Account> accounts = reply.accounts().stream()
-                .map(account -> convertAccount(list.ledger(), account))
-                .toList();
-        var page = new AccountPage(reply.position(), accounts, reply.nextAccount());
-        recordRead(
-                list.position(),
-                new Observation.AccountPageRead(ledgers.getCode(list.ledger()), list.firstAccount(), page));
+        String ledger = ledgers.getCode(list.ledger());
+        AccountPage page = ReplyMapper.createAccountPage(reply, ledger);
+        recordRead(list.position(), new Observation.AccountPageRead(ledger, list.firstAccount(), page));
     }
 
     private void recordTotals(Request.ReadTotals read, Reply.Totals reply) {
@@ -149,10 +110,7 @@ final class ReadRecorder {
         int expectedCount =
                 read.ledger() == Request.ALL_LEDGERS ? ledgers.getCodes().size() : 1;
         requireEqual(expectedCount, reply.ledgers().size(), "one total per ledger", reply::toString);
-        for (Reply.LedgerTotal total : reply.ledgers()) {
-            String ledger = ledgers.getCode(total.ledger());
-            var totals =
-                    new LedgerTotals(ledger, reply.position(), total.accountCount(), total.total(), total.issued());
+        for (LedgerTotals totals : ReplyMapper.createTotals(reply, ledgers)) {
             recordRead(read.position(), new Observation.TotalsRead(totals));
         }
     }
@@ -161,18 +119,6 @@ final class ReadRecorder {
         if (requested != Request.LATEST) {
             requireEqual(requested, actual, "a read uses the requested position", () -> "position");
         }
-    }
-
-    private @Nullable Account convertAccount(int ledger, Reply.Account account) {
-        if (account.state() == Reply.STATE_NOT_FOUND) {
-            return null;
-        }
-        return new Account(
-                ledgers.getCode(ledger),
-                account.number(),
-                account.balance(),
-                account.overdraftLimit(),
-                AccountState.fromNumber(account.state()));
     }
 
     private void recordRead(long requestedPosition, Observation observation) {

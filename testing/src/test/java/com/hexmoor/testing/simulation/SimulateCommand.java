@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--statistics", description = "Print counts of the faults, results and events exercised.")
     private boolean printsStatistics;
+
+    @Option(names = "--scenario", description = "Force one of ${COMPLETION-CANDIDATES}.")
+    private @Nullable Scenario scenario;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a node setting.")
     private Map<String, String> settings = new TreeMap<>();
@@ -84,7 +88,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeed(long seed) {
         try {
-            var simulation = new Simulation(seed, settings);
+            var simulation = new Simulation(seed, scenario, settings);
             simulation.getScheduler().setTraceOutput(tracing ? System.out::println : null);
             simulation.run();
             traceHashSum.addAndGet(simulation.getScheduler().getTraceHash());

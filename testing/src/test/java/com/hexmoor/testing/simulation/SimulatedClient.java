@@ -3,12 +3,15 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 
+import com.hexmoor.client.LibraryConnection;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.testing.history.ClientHistory;
 import com.hexmoor.testing.history.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +24,13 @@ final class SimulatedClient {
     static final class Call {
         private final LedgerOperation operation;
         private final boolean mayBeAbandoned;
+        private final long startNanos;
         private int attemptCount;
         private boolean finished;
         private @Nullable Result lastResult;
 
-        Call(LedgerOperation operation, boolean mayBeAbandoned) {
+        Call(LedgerOperation operation, boolean mayBeAbandoned, long startNanos) {
+            this.startNanos = startNanos;
             this.operation = operation;
             this.mayBeAbandoned = mayBeAbandoned;
         }
@@ -57,7 +62,7 @@ final class SimulatedClient {
     private final String token;
     private final int timeoutMillis;
     private final List<Call> retries = new ArrayList<>();
-    private @Nullable GatewayConnection connection;
+    private @Nullable Connection connection;
     private long connectionId;
     private long seenPosition;
 
@@ -80,14 +85,15 @@ final class SimulatedClient {
 
     /** Sends calls in one frame. */
     void submitCalls(List<Call> calls) {
-        GatewayConnection current = getConnection();
-        var items = new ArrayList<GatewayConnection.Item>();
+        Connection current = getConnection();
+        var items = new ArrayList<Connection.Item>();
         for (Call call : calls) {
             call.attemptCount++;
             Submission submission = context.getHistory().recordSubmission(connectionId, principal, call.operation);
-            items.add(new GatewayConnection.Item(call.operation, result -> onResult(call, submission, result)));
+            items.add(new Connection.Item(call.operation, result -> onResult(call, submission, result)));
         }
         current.submitItems(items, timeoutMillis);
+        context.fireTrigger(Trigger.SUBMISSION, null);
     }
 
     /** Sends request once, records what it observes, and passes on the reply, or null if there was none. */
@@ -135,7 +141,10 @@ final class SimulatedClient {
                         "exactly the valid operations are accepted",
                         call::toString);
                 call.finished = true;
-                context.reportAcknowledgement();
+                long latencyMillis = (context.getScheduler().getNowNanos() - call.startNanos) / MILLISECOND;
+                context.getStatistics()
+                        .addCount("latency_ms.below_%06d".formatted(Long.highestOneBit(latencyMillis | 15) * 2), 1);
+                context.fireTrigger(Trigger.ACKNOWLEDGEMENT, null);
                 return;
             }
         }
@@ -159,13 +168,19 @@ final class SimulatedClient {
         return random.drawLogUniform(10, MAX_RETRY_DELAY_MILLIS) * MILLISECOND;
     }
 
-    private GatewayConnection getConnection() {
-        if (connection == null || !connection.isOpen()) {
-            SimulatedCluster cluster = context.getCluster();
-            int gateway = random.pickElement(cluster.getConfig().findNodes(Role.GATEWAY))
-                    .index();
-            connection = new GatewayConnection(cluster, context.getLedgers(), gateway, token);
+    private Connection getConnection() {
+        if (connection != null && connection.isOpen()) {
+            return connection;
+        }
+        SimulatedCluster cluster = context.getCluster();
+        if (context.usesClientLibrary()) {
+            // A retry after a refusal may follow later operations.
+            connectionId = ClientHistory.UNORDERED;
+            connection = new LibraryConnection(cluster, context.getLedgers(), token);
+        } else {
+            NodeConfig gateway = random.pickElement(cluster.getConfig().findNodes(Role.GATEWAY));
             connectionId = context.createConnectionId();
+            connection = new FrameConnection(context, gateway.index(), token);
         }
         return connection;
     }

@@ -4,14 +4,19 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a whole cluster of production nodes. The seed determines everything. */
 final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
+    /** About a hundred times the mean of a run. */
+    private static final long MAX_EVENT_COUNT = 5_000_000;
 
     private final RandomChoices random;
     private final Scenario scenario;
@@ -20,18 +25,16 @@ final class Simulation {
     private final Supervisor supervisor;
     private final Workload workload;
 
-    /** settingOverrides replace the node settings that the seed draws. */
-    Simulation(long seed, Map<String, String> settingOverrides) {
+    /** forcedScenario and settingOverrides replace what the seed draws. */
+    Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
         random = new RandomChoices(new SplittableRandom(seed).split());
-        scenario = Scenario.drawScenario(random);
-        context = new SimulationContext(new ClusterGenerator(random).createCluster(scenario, settingOverrides), random);
+        scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
+        SimulatedCluster cluster = new ClusterGenerator(random).createCluster(scenario, settingOverrides);
+        context = new SimulationContext(cluster, scenario, random);
         scheduler = context.getScheduler();
+        scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
-        workload = new Workload(context, scenario);
-    }
-
-    Scenario getScenario() {
-        return scenario;
+        workload = new Workload(context);
     }
 
     Scheduler getScheduler() {
@@ -62,7 +65,8 @@ final class Simulation {
     }
 
     private void runScenario() {
-        long trafficNanos = random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 8000) * MILLISECOND;
+        long trafficNanos =
+                random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND;
         var faults = new FaultInjector(context, supervisor);
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
             supervisor.scheduleStart(machine, random.drawLogUniform(1, 200 * MILLISECOND));
@@ -73,9 +77,9 @@ final class Simulation {
             requireFinished("a new cluster starts");
             context.requireProgress("a new cluster starts", PROGRESS_TIMEOUT_NANOS, this::isReady, () -> "not ready");
         }
-        workload.scheduleTraffic((int) random.drawLogUniform(50, 800), trafficNanos);
+        workload.scheduleTraffic((int) random.drawLogUniform(50, random.drawChance(0.1) ? 5000 : 1000), trafficNanos);
         if (scenario.isOutage()) {
-            new Outage(context, scenario, workload).runOutage(trafficNanos);
+            new Outage(context, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);
@@ -92,8 +96,7 @@ final class Simulation {
 
     private boolean isReady() {
         return context.getCluster().getMachines().stream()
-                .allMatch(machine -> machine.isActive()
-                        && machine.getRunningProcess().getNode().getStatus().ready());
+                .allMatch(machine -> machine.isActive() && machine.getStatus().ready());
     }
 
     private void requireFinished(String promise) {
@@ -104,6 +107,7 @@ final class Simulation {
         Statistics statistics = context.getStatistics();
         statistics.addCount("scenario." + scenario, 1);
         statistics.addCount("simulated.milliseconds", scheduler.getNowNanos() / MILLISECOND);
+        statistics.addCount("runs.events_below_%08d".formatted(Long.highestOneBit(scheduler.getEventCount()) * 2), 1);
         statistics.addCount("simulated.events", scheduler.getEventCount());
         context.getCluster().getLogEvents().forEach(event -> statistics.addCount("event." + event.name(), 1));
         for (SimulatedMachine machine : context.getCluster().getMachines()) {

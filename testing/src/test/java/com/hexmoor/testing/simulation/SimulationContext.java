@@ -8,26 +8,45 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.ClientHistory;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the clients, the faults and the checks of one run share. */
 final class SimulationContext {
     private final SimulatedCluster cluster;
     private final RandomChoices random;
     private final LedgerCodes ledgers;
-    private final ClientHistory history = new ClientHistory(false);
+    private final Scenario scenario;
+    private final boolean usesClientLibrary;
+    private final ClientHistory history;
     private final Statistics statistics = new Statistics();
-    private final List<Runnable> acknowledgementActions = new ArrayList<>();
+    private final Map<Trigger, List<Consumer<@Nullable SimulatedMachine>>> triggeredActions =
+            new EnumMap<>(Trigger.class);
     private long connectionCount;
 
-    SimulationContext(SimulatedCluster cluster, RandomChoices random) {
+    SimulationContext(SimulatedCluster cluster, Scenario scenario, RandomChoices random) {
         this.cluster = cluster;
+        this.scenario = scenario;
         this.random = random;
         ledgers = new LedgerCodes(cluster.getConfig().ledgers());
+        usesClientLibrary = random.drawChance(0.2);
+        history = new ClientHistory(usesClientLibrary);
+        cluster.setLogListener(event -> fireTrigger(Trigger.LOG_EVENT, cluster.getMachine(event.nodeIndex())));
+    }
+
+    Scenario getScenario() {
+        return scenario;
+    }
+
+    boolean usesClientLibrary() {
+        return usesClientLibrary;
     }
 
     SimulatedCluster getCluster() {
@@ -64,14 +83,16 @@ final class SimulationContext {
                 .toList();
     }
 
-    /** Runs action at the moment when a client next gets an answer, the worst time to lose unsynced data. */
-    void runAfterNextAcknowledgement(Runnable action) {
-        acknowledgementActions.add(action);
+    /** Runs action once, right after the next occurrence of trigger, with the machine that caused it, if any. */
+    void runOnTrigger(Trigger trigger, Consumer<@Nullable SimulatedMachine> action) {
+        triggeredActions.computeIfAbsent(trigger, _ -> new ArrayList<>()).add(action);
     }
 
-    void reportAcknowledgement() {
-        acknowledgementActions.forEach(action -> getScheduler().schedule(0, action));
-        acknowledgementActions.clear();
+    void fireTrigger(Trigger trigger, @Nullable SimulatedMachine source) {
+        var actions = triggeredActions.remove(trigger);
+        if (actions != null) {
+            actions.forEach(action -> getScheduler().schedule(0, () -> action.accept(source)));
+        }
     }
 
     /** Runs until condition holds; if timeoutNanos pass first, fails with detail and every node's status. */
@@ -85,7 +106,6 @@ final class SimulationContext {
     }
 
     private static String describeMachine(SimulatedMachine machine) {
-        return machine.getConfig().id() + ": "
-                + (machine.isActive() ? machine.getRunningProcess().getNode().getStatus() : "paused or stopped");
+        return machine.getConfig().id() + ": " + (machine.isActive() ? machine.getStatus() : "paused or stopped");
     }
 }

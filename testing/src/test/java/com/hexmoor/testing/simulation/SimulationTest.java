@@ -31,7 +31,7 @@ class SimulationTest {
 
     private static List<String> recordTrace(long seed) {
         var trace = new ArrayList<String>();
-        var simulation = new Simulation(seed, Map.of());
+        var simulation = new Simulation(seed, null, Map.of());
         simulation.getScheduler().setTraceOutput(trace::add);
         simulation.run();
         trace.add("hash " + simulation.getScheduler().getTraceHash());

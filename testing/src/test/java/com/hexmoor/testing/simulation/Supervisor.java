@@ -32,6 +32,7 @@ final class Supervisor {
         context.getScheduler().schedule(delayNanos, () -> {
             if (machine.getProcess() == null) {
                 machine.start(NodeFactory::createNode);
+                context.fireTrigger(Trigger.NODE_START, machine);
             }
         });
     }

@@ -30,7 +30,7 @@ final class Workload {
     private int finishedCount;
     private int unsentCount;
 
-    Workload(SimulationContext context, Scenario scenario) {
+    Workload(SimulationContext context) {
         this.context = context;
         random = context.getRandom();
         accounts = new AccountUniverse(random, context.getLedgers().getCodes());
@@ -38,7 +38,7 @@ final class Workload {
         admin = new SimulatedClient(context, ADMIN, ClusterGenerator.ADMIN_TOKEN, ADMIN_TIMEOUT_MILLIS);
         maxBatchSize = (int) random.drawLogUniform(1, 60);
         readRate = random.source().nextDouble(0.8);
-        abandonRate = scenario == Scenario.RANDOM_FAULTS ? random.drawRate(0.5) : 0;
+        abandonRate = context.getScenario() == Scenario.RANDOM_FAULTS ? random.drawRate(0.5) : 0;
     }
 
     SimulatedClient getAdmin() {
@@ -97,8 +97,10 @@ final class Workload {
 
     List<SimulatedClient.Call> submitOperations(SimulatedClient client, List<LedgerOperation> operations) {
         List<SimulatedClient.Call> batch = operations.stream()
-                .map(operation ->
-                        new SimulatedClient.Call(operation, !client.equals(admin) && random.drawChance(abandonRate)))
+                .map(operation -> new SimulatedClient.Call(
+                        operation,
+                        !client.equals(admin) && random.drawChance(abandonRate),
+                        context.getScheduler().getNowNanos()))
                 .toList();
         calls.addAll(batch);
         client.submitCalls(batch);
@@ -123,7 +125,7 @@ final class Workload {
         // Reads race with the batch, or follow an acknowledgement at once, when a stale answer is most likely.
         while (random.drawChance(readRate)) {
             if (random.drawChance(0.5)) {
-                context.runAfterNextAcknowledgement(this::sendRead);
+                context.runOnTrigger(Trigger.ACKNOWLEDGEMENT, _ -> sendRead());
             } else {
                 context.getScheduler().schedule(random.drawLogUniform(1, 100 * MILLISECOND), this::sendRead);
             }

@@ -16,13 +16,11 @@ import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.protocol.model.LedgerCodes;
-import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
-import com.hexmoor.server.simulation.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,45 +29,47 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One client connection that speaks the binary protocol. Each call gets one callback, with null if the link closes. */
-final class GatewayConnection implements ResultFrame.Handler {
+/** One connection that speaks the binary protocol directly, so that the history has every single attempt. */
+final class FrameConnection implements Connection, ResultFrame.Handler {
     /** How long after a call's own timeout the gateway is presumed dead. */
     private static final int GRACE_MILLIS = 500;
 
-    /** An operation and the receiver of its result. */
-    record Item(LedgerOperation operation, Consumer<@Nullable Result> onResult) {}
-
     private final Scheduler scheduler;
     private final LedgerCodes ledgers;
+    private final boolean isGatewayReliable;
     private final Link link;
     private final Map<Long, Item> items = new TreeMap<>();
     private final Map<Long, Consumer<@Nullable Reply>> requests = new TreeMap<>();
     private final Operation encodable = new Operation();
     private long nextNumber;
 
-    GatewayConnection(SimulatedCluster cluster, LedgerCodes ledgers, int gateway, String token) {
-        this.ledgers = ledgers;
-        scheduler = cluster.getScheduler();
-        link = cluster.getNetwork().connectClient(gateway, this::onFrame, this::onClosed);
+    FrameConnection(SimulationContext context, int gateway, String token) {
+        ledgers = context.getLedgers();
+        scheduler = context.getScheduler();
+        isGatewayReliable = context.getScenario() != Scenario.RANDOM_FAULTS;
+        link = context.getCluster().getNetwork().connectClient(gateway, this::onFrame, this::onClosed);
         var out = new ByteWriter();
         new Hello(token).encode(out);
         link.send(out);
     }
 
-    boolean isOpen() {
+    @Override
+    public boolean isOpen() {
         return link.isOpen();
     }
 
-    void close() {
+    @Override
+    public void close() {
         link.close();
     }
 
-    void submitItems(List<Item> batch, int timeoutMillis) {
+    @Override
+    public void submitItems(List<Item> batch, int timeoutMillis) {
         long firstNumber = nextNumber;
         var out = new ByteWriter();
         SubmitFrame.writeHeader(out, firstNumber, timeoutMillis);
         for (Item item : batch) {
-            OperationMapper.fillOperation(item.operation, ledgers, encodable);
+            OperationMapper.fillOperation(item.operation(), ledgers, encodable);
             SubmitFrame.writeOperation(out, encodable);
             items.put(nextNumber++, item);
         }
@@ -79,7 +79,8 @@ final class GatewayConnection implements ResultFrame.Handler {
                 () -> LongStream.range(firstNumber, firstNumber + batch.size()).anyMatch(items::containsKey));
     }
 
-    void sendRequest(Request request, int timeoutMillis, Consumer<@Nullable Reply> onReply) {
+    @Override
+    public void sendRequest(Request request, int timeoutMillis, Consumer<@Nullable Reply> onReply) {
         long requestId = nextNumber++;
         requests.put(requestId, onReply);
         var out = new ByteWriter();
@@ -91,18 +92,19 @@ final class GatewayConnection implements ResultFrame.Handler {
     @Override
     public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
         Item item = removeCall(items, operationNumber);
-        item.onResult.accept(Result.fromOutcome(item.operation.id(), outcome, position, timeMillis));
+        item.onResult().accept(Result.fromOutcome(item.operation().id(), outcome, position, timeMillis));
     }
 
     @Override
     public void onError(long operationNumber, ErrorCode code, String message) {
         Item item = removeCall(items, operationNumber);
-        item.onResult.accept(Result.fromFailure(item.operation.id(), ResultCode.valueOf(code.name()), message));
+        item.onResult().accept(Result.fromFailure(item.operation().id(), ResultCode.fromError(code), message));
     }
 
     private void closeIfUnanswered(int timeoutMillis, BooleanSupplier isUnanswered) {
         scheduler.schedule((timeoutMillis + GRACE_MILLIS) * MILLISECOND, () -> {
             if (isUnanswered.getAsBoolean()) {
+                require(!isGatewayReliable, "a gateway answers by the timeout", () -> "timeoutMillis=" + timeoutMillis);
                 link.close();
             }
         });
@@ -131,7 +133,7 @@ final class GatewayConnection implements ResultFrame.Handler {
         List<Consumer<@Nullable Reply>> lostRequests = List.copyOf(requests.values());
         items.clear();
         requests.clear();
-        lostItems.forEach(item -> item.onResult.accept(null));
+        lostItems.forEach(item -> item.onResult().accept(null));
         lostRequests.forEach(onReply -> onReply.accept(null));
     }
 

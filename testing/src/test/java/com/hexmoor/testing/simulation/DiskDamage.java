@@ -1,0 +1,119 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Alters durable data, within what the promises cover: of the sequencers, and of the ledger nodes, only one zone at a
+ * time has damaged data. The damage moves to another zone only after a full recovery. Any standby may be damaged.
+ */
+final class DiskDamage {
+    private final SimulationContext context;
+    private final Supervisor supervisor;
+    private final RandomChoices random;
+    private final Map<Role, Integer> damagedZones = new EnumMap<>(Role.class);
+    /** The roles with damage that a node may not have noticed, so that its status cannot prove a recovery. */
+    private final Set<Role> latentlyDamagedRoles = EnumSet.noneOf(Role.class);
+
+    DiskDamage(SimulationContext context, Supervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+        random = context.getRandom();
+    }
+
+    /** Returns candidate if its data may be damaged now, and otherwise a machine whose data may. */
+    SimulatedMachine pickVictim(SimulatedMachine candidate) {
+        List<SimulatedMachine> permitted = context.findMachines(this::isDamageable);
+        List<SimulatedMachine> similar = permitted.stream()
+                .filter(machine ->
+                        machine.getConfig().role() == candidate.getConfig().role())
+                .toList();
+        return permitted.contains(candidate) ? candidate : random.pickElement(similar.isEmpty() ? permitted : similar);
+    }
+
+    /** Cuts the power of machine and gives it disk, unless its data may not be damaged now. */
+    void replaceDisk(SimulatedMachine machine, SimulatedDisk disk) {
+        if (isDamageable(machine.getConfig())) {
+            recordDamage(machine, "disk replaced");
+            machine.losePower();
+            machine.setDisk(disk);
+        }
+    }
+
+    /** Flips one bit of a random file, or else cuts the file short. */
+    void corruptFile(SimulatedMachine machine, boolean flipsBit) {
+        SimulatedDisk disk = machine.getDisk();
+        List<String> paths =
+                disk.listPaths().stream().filter(path -> disk.getSize(path) > 0).toList();
+        if (paths.isEmpty()) {
+            return;
+        }
+        String path = random.pickElement(paths);
+        int offset = random.drawChance(0.5)
+                ? random.drawInt(0, disk.getSize(path) - 1)
+                : (int) random.drawLogUniform(1, disk.getSize(path)) - 1;
+        recordLatentDamage(machine, (flipsBit ? "bit flip in " : "truncation of ") + path + " at offset=" + offset);
+        if (flipsBit) {
+            disk.flipBit(path, offset, random.drawInt(0, 7));
+        } else {
+            disk.truncateFile(path, offset);
+        }
+    }
+
+    /** Fails an fsync as Linux does: the unwritten pages stay readable until a power loss, and are never written. */
+    void failSyncKeepingCache(SimulatedMachine machine) {
+        recordLatentDamage(machine, "next fsync fails and marks its pages clean");
+        machine.getDisk().failNextSyncKeepingCache();
+    }
+
+    private void recordLatentDamage(SimulatedMachine machine, String description) {
+        recordDamage(machine, description);
+        latentlyDamagedRoles.add(machine.getConfig().role());
+    }
+
+    private void recordDamage(SimulatedMachine machine, String description) {
+        NodeConfig node = machine.getConfig();
+        context.getScheduler().trace(() -> "damage " + node.id() + ": " + description);
+        Integer previousZone = damagedZones.put(node.role(), node.zone());
+        if (previousZone != null && previousZone != node.zone()) {
+            context.getStatistics().addCount("fault.damage_in_another_zone." + node.role(), 1);
+        }
+        supervisor.markDamaged(machine);
+    }
+
+    private boolean isDamageable(NodeConfig node) {
+        return switch (node.role()) {
+            case RELAY, GATEWAY -> false;
+            case STANDBY -> true;
+            case SEQUENCER, LEDGER ->
+                damagedZones.getOrDefault(node.role(), node.zone()) == node.zone() || hasRecovered(node.role());
+        };
+    }
+
+    private boolean hasRecovered(Role role) {
+        return !latentlyDamagedRoles.contains(role)
+                && context.findMachines(node -> node.role() == role && node.zone() == damagedZones.get(role)).stream()
+                        .allMatch(this::hasRecovered);
+    }
+
+    /** A replica has recovered once it has durably executed everything that any sequencer has committed. */
+    private boolean hasRecovered(SimulatedMachine machine) {
+        if (!machine.isActive() || !machine.getStatus().ready()) {
+            return false;
+        }
+        double durableSum = machine.getRunningProcess().sumMetric("hexmoor_replica_durable_position");
+        int replicaCount = machine.getConfig().ledgers().size();
+        return replicaCount == 0
+                || context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
+                        .allMatch(sequencer -> sequencer.isActive()
+                                && sequencer.getStatus().ready()
+                                && durableSum >= sequencer.getStatus().position() * replicaCount);
+    }
+}
