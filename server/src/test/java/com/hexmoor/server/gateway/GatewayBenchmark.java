@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 final class GatewayBenchmark implements Node {
     private static final int OPERATIONS_PER_MILLI = 2000;
-    private static final int ROUND_MILLIS = 1000;
+    private static final int ROUND_MILLIS = 400;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final GatewayNode gateway;

@@ -1,0 +1,39 @@
+package com.hexmoor.server.sequencer;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.Fuzzing;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class GatewayProtocolFuzzTest {
+    static Stream<byte[]> listMessages() {
+        var creation =
+                new TokenCommand.Create("ab", "bank", TokenRole.READ, new Scope(List.of(new ScopeRange(0, 1, 2))));
+        var chunk = new SubmittedChunk(1, BitSet.valueOf(new long[] {5}), new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
+        return Stream.<Consumer<ByteWriter>>of(
+                        out -> chunk.encode(out.writeByte(GatewayProtocol.APPEND_CHUNK)),
+                        out -> creation.encode(out.writeByte(GatewayProtocol.TOKEN_COMMAND)),
+                        out -> creation.applyTo(TokenTable.EMPTY).encode(out.writeByte(GatewayProtocol.TOKEN_TABLE)))
+                .flatMap(Fuzzing::listVariants);
+    }
+
+    @MethodSource("listMessages")
+    @FuzzTest(maxDuration = "1m")
+    void messageIsDecodedOrMalformed(byte[] input) {
+        Fuzzing.checkDecoder(input, in -> {
+            switch (in.readByte()) {
+                case GatewayProtocol.APPEND_CHUNK -> SubmittedChunk.decode(in);
+                case GatewayProtocol.TOKEN_COMMAND -> TokenCommand.decode(in);
+                case GatewayProtocol.TOKEN_TABLE -> TokenTable.decode(in);
+                default -> {}
+            }
+        });
+    }
+}
