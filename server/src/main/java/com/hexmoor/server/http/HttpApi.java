@@ -33,7 +33,14 @@ public final class HttpApi implements HttpRoutes {
     private static final String BEARER = "Bearer ";
     private static final String TIMEOUT_PARAMETER = "timeout_ms";
 
+    /** The limit on the bodies of one I/O thread's unanswered requests. A small body is always admitted. */
+    private static final long MAX_PENDING_BODY_BYTES =
+            Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+    private static final int SMALL_BODY_BYTES = 16 << 10;
+
     private final ClientPool clients;
+    private long pendingBodyBytes;
 
     public HttpApi(ClientConnector connector, EventExecutor eventLoop) {
         clients = new ClientPool(connector, eventLoop);
@@ -47,6 +54,13 @@ public final class HttpApi implements HttpRoutes {
                     ResultCode.UNAUTHENTICATED, "the request needs the header 'Authorization: Bearer TOKEN'")));
             return;
         }
+        int bodyBytes = request.content().readableBytes();
+        if (bodyBytes > SMALL_BODY_BYTES && pendingBodyBytes > MAX_PENDING_BODY_BYTES) {
+            respond.accept(JsonResponses.createProblem(new HexmoorException(
+                    ResultCode.OVERLOADED, "unanswered request bodies exceed " + MAX_PENDING_BODY_BYTES + " bytes")));
+            return;
+        }
+        pendingBodyBytes += bodyBytes;
         HttpMethod method = request.method();
         String uri = request.uri();
         byte[] body = ByteBufUtil.getBytes(request.content());
@@ -54,7 +68,10 @@ public final class HttpApi implements HttpRoutes {
                         authorization.substring(BEARER.length()).strip(),
                         client -> routeRequest(client, method, uri, body))
                 .exceptionally(HttpApi::createErrorResponse)
-                .thenAccept(respond);
+                .thenAccept(response -> {
+                    pendingBodyBytes -= bodyBytes;
+                    respond.accept(response);
+                });
     }
 
     private static CompletableFuture<FullHttpResponse> routeRequest(

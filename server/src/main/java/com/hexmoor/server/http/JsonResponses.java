@@ -36,7 +36,7 @@ final class JsonResponses {
 
     static FullHttpResponse createProblem(HexmoorException error) {
         ResultCode code = error.getCode();
-        FullHttpResponse response = HttpResponses.createProblem(getStatus(code), error.getMessage());
+        FullHttpResponse response = HttpResponses.createProblem(getStatus(code), error.getMessage(), code.toString());
         if (code.isRetryable()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
         }
