@@ -177,7 +177,7 @@ final class QueryRouter {
                 .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))
                         .thenComparing(node -> node.index() != preferredNodes[ledger])
                         .thenComparing(node -> node.role() == Role.STANDBY)
-                        .thenComparing(node -> Math.floorMod(node.zone() - zone, ClusterConfig.ZONE_COUNT)))
+                        .thenComparingInt(node -> Math.floorMod(node.zone() - zone, ClusterConfig.ZONE_COUNT)))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -45,7 +46,7 @@ final class ModelLog {
         }
     }
 
-    TreeMap<Long, Reply.Account> computeAccounts(int ledger, long position) {
+    Map<Long, Reply.Account> computeAccounts(int ledger, long position) {
         var accounts = new TreeMap<Long, Reply.Account>();
         items.subList(0, (int) position).forEach(item -> applyItem(item, ledger, accounts));
         return accounts;
@@ -98,7 +99,7 @@ final class ModelLog {
 
     private void addRandomItem(int ledger) {
         int outcome = random.nextInt(8) == 0 ? Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 1) : Outcome.COMMITTED;
-        var operation = new Operation().resetTransfer(0, items.size() + 1);
+        var operation = new Operation().resetTransfer(0, items.size() + 1L);
         switch (random.nextInt(12)) {
             case 0 -> addItem(createOpening(ledger), Outcome.COMMITTED, 0, 0);
             case 1 -> {
@@ -143,14 +144,15 @@ final class ModelLog {
 
     private void addItem(Operation operation, int outcome, long originalPosition, long auxiliary) {
         operation.collectParticipants();
-        var item = new Item(items.size() + 1, 1000 + items.size() / 5, operation, outcome, originalPosition, auxiliary);
+        var item =
+                new Item(items.size() + 1L, 1000L + items.size() / 5, operation, outcome, originalPosition, auxiliary);
         items.add(item);
         for (int ledger = 0; ledger < ledgers.size(); ledger++) {
             applyItem(item, ledger, ledgers.get(ledger));
         }
     }
 
-    private static void applyItem(Item item, int ledger, TreeMap<Long, Reply.Account> accounts) {
+    private static void applyItem(Item item, int ledger, Map<Long, Reply.Account> accounts) {
         Operation operation = item.operation;
         if (item.outcome != Outcome.COMMITTED || operation.findParticipant(ledger) < 0) {
             return;
