@@ -1,0 +1,105 @@
+package com.hexmoor.testing.benchmark;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.AccountQueue;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.Entry;
+import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.QueuePool;
+import com.hexmoor.server.graph.Rank;
+import com.hexmoor.server.graph.Scheduling;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Measures queueing and resolving a batch on one core, without account lookup. Every transfer has two legs and stays
+ * undecided until the whole batch is queued, as if each also waited for another ledger.
+ */
+public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool.Owner {
+    private static final int TOTAL_TRANSFERS = 10_000_000;
+
+    /** A read of one passing id check. */
+    private static final byte[] REMOTE_READS = {1, 0};
+
+    /** Two participants and two legs. */
+    private static final int SHAPE = 2 | 2 << 6;
+
+    private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
+    private final DependencyGraph graph = new DependencyGraph(List.of(pool), false, this);
+    private long position;
+    private long decidedCount;
+    private long committedCount;
+
+    private GraphBenchmark() {}
+
+    public static void main(String[] arguments) {
+        for (int batchSize : new int[] {10_000, 1000, 10_000, 100_000}) {
+            new GraphBenchmark().measure("spread over accounts", batchSize, 2 * batchSize, 1L << 40);
+            new GraphBenchmark().measure("one funded pair", batchSize, 2, 1L << 40);
+            new GraphBenchmark().measure("one nearly empty pair", batchSize, 2, 100);
+        }
+    }
+
+    @Override
+    public void onDecided(Decision decision, int outcome) {
+        decidedCount++;
+        committedCount += outcome == Outcome.COMMITTED ? 1 : 0;
+    }
+
+    @Override
+    public void onEmpty(AccountQueue queue) {}
+
+    @Override
+    public void onClosed(AccountQueue queue, Entry entry) {}
+
+    private void measure(String name, int batchSize, int accountCount, long balance) {
+        var queues = new AccountQueue[accountCount];
+        Arrays.setAll(queues, account -> pool.takeQueue(account, balance));
+        var random = new SplittableRandom(1);
+        int[] payers = random.ints(batchSize, 0, accountCount).toArray();
+        long[] amounts = random.longs(batchSize, 1, 100).toArray();
+        var batchNanos = new long[TOTAL_TRANSFERS / batchSize];
+        for (int batch = 0; batch < batchNanos.length; batch++) {
+            long startNanos = System.nanoTime();
+            for (int index = 0; index < batchSize; index++) {
+                addTransfer(queues[payers[index]], queues[payers[index] ^ 1], amounts[index]);
+            }
+            for (long resolved = position - batchSize + 1; resolved <= position; resolved++) {
+                Decision decision = graph.findDecision(resolved);
+                if (decision != null) {
+                    graph.addRemoteReads(decision, REMOTE_READS, 0, REMOTE_READS.length);
+                    graph.drain();
+                }
+            }
+            batchNanos[batch] = System.nanoTime() - startNanos;
+        }
+        if (decidedCount != position) {
+            throw new IllegalStateException("decidedCount=" + decidedCount + ", expected=" + position);
+        }
+        Arrays.sort(batchNanos);
+        long medianNanos = batchNanos[batchNanos.length / 2];
+        System.out.printf(
+                "%,7d transfers, %-22s median %6.3f ms, %5.1f ns per leg, %3.0f%% committed%n",
+                batchSize, name, medianNanos / 1e6, medianNanos / 2.0 / batchSize, 100.0 * committedCount / position);
+    }
+
+    private void addTransfer(AccountQueue payer, AccountQueue payee, long amount) {
+        Decision decision = graph.createDecision(++position);
+        decision.setShape(SHAPE);
+        graph.addOwnRead(decision, 0, LegRead.PASSED);
+        addLeg(decision, payer, Rank.FIRST_LEG, -amount, amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
+        addLeg(decision, payee, Rank.FIRST_LEG + 1, amount, Long.MIN_VALUE, Long.MAX_VALUE - amount, Outcome.BALANCE_OVERFLOW);
+        graph.drain();
+    }
+
+    private void addLeg(Decision decision, AccountQueue queue, int rank, long amount, long minimum, long maximum, int code) {
+        long read = queue.evaluate(minimum, maximum, code);
+        boolean settled = read != LegRead.UNSETTLED;
+        graph.attach(decision, queue.append(amount, rank, settled ? Entry.SETTLED : code, minimum, maximum, false));
+        if (settled) {
+            graph.addOwnRead(decision, rank, read);
+        }
+    }
+}
