@@ -39,7 +39,7 @@ final class HttpBodyAggregator extends HttpObjectAggregator {
     private boolean isOverBudget;
 
     HttpBodyAggregator(int maxBodyBytes, Semaphore budget) {
-        super(maxBodyBytes);
+        super(maxBodyBytes, true);
         this.budget = budget;
     }
 
@@ -92,6 +92,7 @@ final class HttpBodyAggregator extends HttpObjectAggregator {
             FullHttpResponse problem =
                     HttpResponses.createProblem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, describeLimit());
             HttpUtil.setContentLength(problem, problem.content().readableBytes());
+            HttpUtil.setKeepAlive(problem, false);
             return problem;
         }
         return response;

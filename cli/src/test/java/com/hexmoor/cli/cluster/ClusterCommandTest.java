@@ -1,0 +1,74 @@
+package com.hexmoor.cli.cluster;
+
+import static com.hexmoor.cli.cluster.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.process.DataDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void startsReportsRestartsAndStopsRealProcesses() throws Exception {
+        Path directory = root.resolve("cluster");
+        String[] start = {
+            "cluster", "start", "--ledgers", "usd,EUR", "--ledger-nodes", "1", "--gateways", "1", "--standby-nodes", "0"
+        };
+        try {
+            runCommand(directory, start).assertSucceeded();
+            LocalCluster cluster = LocalCluster.open(directory);
+            Path clientDirectory = Files.createDirectory(root.resolve("client"));
+            Files.copy(directory.resolve("client.toml"), clientDirectory.resolve("client.toml"));
+            Files.copy(directory.resolve("ca.pem"), clientDirectory.resolve("ca.pem"));
+            assertThat(runCommand(clientDirectory, "status", "--json").assertSucceeded())
+                    .contains("\"state_hash\":", "\"role\":\"relay\"");
+            runCommand(directory, "cluster", "start", "--ledgers", "GBP").assertFailedWith("has ledgers USD,EUR");
+            assertThatThrownBy(() -> new DataDirectory(
+                            cluster.getDataDirectory("relay-0"),
+                            cluster.getConfig().clusterId(),
+                            "relay-0",
+                            _ -> {}))
+                    .hasMessageContaining("in use by another process");
+
+            cluster.killNode("ledger-0-0");
+            cluster.killNode("gateway-0");
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "kill -STOP " + cluster.findPid("ledger-0-1").orElseThrow())
+                    .start()
+                    .waitFor();
+            assertThat(runCommand(directory, "status").assertSucceeded())
+                    .contains(
+                            "USD has lost its majority",
+                            "ledger-0-0: accepts no connection",
+                            "ledger-0-1: does not answer");
+            runCommand(clientDirectory, "status").assertFailedWith("no gateway reports the status");
+
+            cluster.killNode("ledger-0-1");
+            Files.move(cluster.getDataDirectory("ledger-0-0"), root.resolve("lost"));
+            OptionalLong survivor = cluster.findPid("ledger-0-2");
+            runCommand(directory, start).assertSucceeded();
+            assertThat(cluster.findPid("ledger-0-2")).isEqualTo(survivor);
+        } finally {
+            runCommand(directory, "cluster", "stop").assertSucceeded();
+        }
+        runCommand(directory, "status").assertFailedWith("none of the 10 nodes is running");
+    }
+
+    @Test
+    void refusesBadOptionsInOneLine() {
+        runCommand(root, "cluster", "start", "--ledgers", "USD,usd").assertFailedWith("USD is listed twice");
+        runCommand(root, "cluster", "start", "--ledger-count", "0").assertFailedWith("must be 1 to");
+        runCommand(root, "cluster", "start", "--gateways", "many").assertFailedWith("--gateways");
+        runCommand(root, "cluster", "stop").assertFailedWith("cluster.toml does not exist");
+        assertThat(root).isEmptyDirectory();
+    }
+}

@@ -1,0 +1,113 @@
+package com.hexmoor.cli.cluster;
+
+import static com.hexmoor.cli.cluster.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InitCommandTest {
+    private static final String HOSTS = """
+            \uFEFF# host role zone\r
+            a,Sequencer,0\r
+            b sequencer
+            c\tsequencer
+
+            a relay
+            b relay
+            c relay
+            g gateway id=front
+            small ledger 0
+            large ledger 0 cores=8
+            p ledger 1 ledgers=eur, gbp
+            q ledger 1
+            r ledger 2
+            """;
+
+    @TempDir
+    Path root;
+
+    private CommandResult runInit(String hosts, int ledgerCount) throws IOException {
+        Path file = Files.writeString(root.resolve("hosts"), hosts);
+        return runCommand(root, "init", "--hosts", file.toString(), "--ledger-count", Integer.toString(ledgerCount));
+    }
+
+    private ClusterConfig readCluster() {
+        return ClusterToml.read(root.resolve("cluster.toml"));
+    }
+
+    @Test
+    void placesLedgersByCoresAndKeepsSecretsPrivate() throws IOException {
+        assertThat(runInit(HOSTS, 3).assertSucceeded()).contains("front g\n", "ledger-usd-1 q\n");
+        ClusterConfig cluster = readCluster();
+        assertThat(cluster.findReplicas(0).stream().map(NodeConfig::host)).containsExactly("large", "q", "r");
+        assertThat(cluster.getNode("relay-0").getPorts()).containsExactly(7402, 7403);
+        assertThat(ClientConfig.load(root.resolve("client.toml")).httpEndpoints())
+                .containsExactly("https://g:7401");
+        for (String secret : List.of("client.toml", "ca-key.pem", "keys/front.pem")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(secret))))
+                    .isEqualTo("rw-------");
+        }
+        runInit(HOSTS, 3).assertFailedWith("already exists");
+        assertThat(readCluster()).isEqualTo(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 20, 132})
+    void assignsRolesToAPlainListOfHosts(int hostCount) throws IOException {
+        runInit(
+                        IntStream.range(0, hostCount)
+                                .mapToObj(index -> "h" + index + "\n")
+                                .collect(Collectors.joining()),
+                        40)
+                .assertSucceeded();
+        Map<String, Set<Integer>> zonesByHost = readCluster().nodes().stream()
+                .collect(Collectors.groupingBy(
+                        NodeConfig::host, Collectors.mapping(NodeConfig::zone, Collectors.toSet())));
+        assertThat(zonesByHost)
+                .hasSize(hostCount)
+                .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
+    }
+
+    @Test
+    void replaceMovesAGatewayAndKeepsTheToken() throws IOException {
+        runInit(HOSTS, 3).assertSucceeded();
+        String token = ClientConfig.load(root.resolve("client.toml")).token();
+        runCommand(root, "replace", "--id", "front", "--host", "g2").assertSucceeded();
+
+        assertThat(readCluster().getNode("front").host()).isEqualTo("g2");
+        assertThat(ClientConfig.load(root.resolve("client.toml")))
+                .isEqualTo(new ClientConfig(
+                        List.of("g2:7402"), List.of("https://g2:7401"), token, root.resolve("ca.pem")));
+        runCommand(root, "replace", "--id", "back", "--host", "g2").assertFailedWith("no node with id back");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            b relay    | b proxy                | line 7: role "proxy"
+            r ledger 2 | r ledger 3             | line 14: zone is "3"
+            r ledger 2 | r ledger 2 ledgers=JPY | ledger JPY is not one of the cluster's ledgers
+            r ledger 2 | # none                 | ledger USD has 0 replicas in zone 2
+            r ledger 2 | r                      | 11 of 12 hosts have a role
+            """)
+    void namesTheMistakeAndWritesNothing(String original, String replacement, String expectedCause) throws IOException {
+        runInit(HOSTS.replace(original, replacement), 3).assertFailedWith(expectedCause);
+        assertThat(root.toFile().list()).containsExactly("hosts");
+    }
+}

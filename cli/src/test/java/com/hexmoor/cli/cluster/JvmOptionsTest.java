@@ -1,0 +1,43 @@
+package com.hexmoor.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerLists;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+    private static final long GIBIBYTE = 1 << 30;
+
+    private final ClusterConfig local = new Topology(LedgerLists.createDefaults(40), 40, 3, 3)
+            .createCluster(new UUID(0, 0), "", new Settings(Map.of()));
+
+    @Test
+    void aCrowdedMachineGivesEachReplicaOneCoreAndTheBusiestEnoughHeap() {
+        var options = new JvmOptions(local, 24 * GIBIBYTE, 2);
+        assertThat(options.listOptions(local.getNode("ledger-usd-0"))).contains("-XX:ActiveProcessorCount=1");
+        assertThat(parseHeapMebibytes(options.listOptions(local.getNode("ledger-usd-0"))))
+                .isBetween(1500, 2000);
+        assertThat(parseHeapMebibytes(options.listOptions(local.getNode("ledger-isk-0"))))
+                .isBetween(256, 300);
+    }
+
+    @Test
+    void aDedicatedMachineKeepsMemoryForThePageCache() {
+        ClusterConfig spread = local.withNodes(local.nodes().stream()
+                .map(node -> node.withAddress(node.id(), 7400))
+                .toList());
+        List<String> options = new JvmOptions(spread, 4 * GIBIBYTE, 1).listOptions(spread.getNode("ledger-isk-0"));
+        assertThat(parseHeapMebibytes(options)).isBetween(2400, 2500);
+        assertThat(options).noneMatch(option -> option.contains("ActiveProcessorCount"));
+    }
+
+    private static int parseHeapMebibytes(List<String> options) {
+        return Integer.parseInt(options.getFirst().replaceAll("-Xmx([0-9]+)m", "$1"));
+    }
+}

@@ -1,0 +1,86 @@
+# Prometheus alert rules for one cluster, scraped as job "hexmoor".
+groups:
+  - name: hexmoor
+    rules:
+      - alert: HexmoorNodeDown
+        expr: up{job="hexmoor"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#a-dead-machine
+      - alert: HexmoorNodeNotReady
+        expr: hexmoor_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; hexmoor status says why."
+          runbook: docs/operations.md#status
+      - alert: HexmoorNodeReportsProblems
+        expr: hexmoor_node_problems > 0 and hexmoor_node_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem; see hexmoor status."
+          runbook: docs/operations.md#status
+      - alert: HexmoorNoLeader
+        expr: absent(hexmoor_node_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No sequencer leads, so transfers are refused."
+          runbook: docs/operations.md#a-lost-majority
+      - alert: HexmoorLedgerLostMajority
+        expr: count by (ledger) (hexmoor_replica_decided_position and on (instance) hexmoor_node_info{role="ledger"}) < 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} has only one replica."
+          runbook: docs/operations.md#a-lost-majority
+      - alert: HexmoorTransfersRefused
+        expr: sum by (code) (rate(hexmoor_gateway_operation_errors_total{code=~"ledger_unavailable|sequencer_unavailable|overloaded|timeout"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Operations fail with {{ $labels.code }}."
+          runbook: docs/operations.md#status
+      - alert: HexmoorTransfersWaiting
+        expr: hexmoor_replica_waiting_transfers > 0 and delta(hexmoor_replica_decided_position[1m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} on {{ $labels.instance }} waits for another ledger."
+          runbook: docs/operations.md#a-lost-majority
+      - alert: HexmoorReplicaLagging
+        expr: hexmoor_replica_executed_position < on () group_left max(hexmoor_sequencer_position offset 1m)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} on {{ $labels.instance }} is over a minute behind."
+          runbook: docs/operations.md#status
+      - alert: HexmoorReplicaRebuilt
+        expr: increase(hexmoor_replica_rebuilds_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} on {{ $labels.instance }} failed an integrity check."
+          runbook: docs/operations.md#a-lost-or-damaged-disk
+      - alert: HexmoorDiskFilling
+        expr: predict_linear(hexmoor_disk_free_bytes[1h], 24 * 3600) < 0 or hexmoor_disk_free_bytes < 4e9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
+          runbook: docs/operations.md#a-full-disk
+      - alert: HexmoorNodeThreadSaturated
+        expr: rate(hexmoor_node_busy_seconds_total[1m]) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node thread of {{ $labels.instance }} is over 85% busy."
+          runbook: docs/operations.md#metrics
+      - alert: HexmoorCertificateExpiring
+        expr: hexmoor_certificate_expiry_seconds - time() < 90 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 90 days."
+          runbook: docs/operations.md#keys

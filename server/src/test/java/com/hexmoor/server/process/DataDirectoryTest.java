@@ -1,0 +1,72 @@
+package com.hexmoor.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    @TempDir
+    Path root;
+
+    private DataDirectory open(UUID clusterId, String nodeId) throws IOException {
+        return new DataDirectory(root.resolve("data"), clusterId, nodeId, failure -> {
+            throw new AssertionError(failure);
+        });
+    }
+
+    @Test
+    void storesFilesAcrossRestarts() throws IOException {
+        byte[] content = new byte[3_000_001];
+        new Random(1).nextBytes(content);
+        try (DataDirectory disk = open(CLUSTER_ID, "a");
+                DiskFile file = disk.open("USD/history/new")) {
+            file.write(5, content, 0, content.length);
+            file.sync();
+            disk.rename("USD/history/new", "USD/history/1");
+            disk.syncDirectory("USD/history");
+        }
+        try (DataDirectory disk = open(CLUSTER_ID, "a");
+                DiskFile file = disk.open("USD/history/1")) {
+            assertThat(disk.list("USD/history")).containsExactly("1");
+            assertThat(disk.list("")).isEmpty();
+            assertThat(disk.list("EUR")).isEmpty();
+            disk.delete("USD/history/1");
+            byte[] target = new byte[content.length + 10];
+            assertThat(file.read(5, target, 0, target.length)).isEqualTo(content.length);
+            assertThat(Arrays.mismatch(content, target)).isEqualTo(content.length);
+        }
+    }
+
+    @Test
+    void refusesTheDirectoryOfAnotherClusterOrNode() throws IOException {
+        open(CLUSTER_ID, "a").close();
+        assertThatThrownBy(() -> open(new UUID(3, 4), "a")).hasMessageContaining("belongs to cluster " + CLUSTER_ID);
+        assertThatThrownBy(() -> open(CLUSTER_ID, "b")).hasMessageContaining("belongs to node a");
+        open(CLUSTER_ID, "a").close();
+    }
+
+    @Test
+    void refusesANewerFormat() throws IOException {
+        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v2." + CLUSTER_ID + ".a.lock"));
+        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 2");
+    }
+
+    @Test
+    void refusesADirectoryWithUnrelatedFilesAndLeavesItUnchanged() throws IOException {
+        Path notes =
+                Files.createFile(Files.createDirectory(root.resolve("data")).resolve("notes.txt"));
+        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("no Hexmoor marker");
+        assertThat(root.resolve("data").toFile().listFiles()).containsExactly(notes.toFile());
+    }
+}

@@ -1,0 +1,123 @@
+package com.hexmoor.testing.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The boundaries that let the simulator run production code, and keep the verifier independent of the engine. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+            .importPackages("com.hexmoor");
+
+    private static final String[] NODE_LOGIC = Stream.of(
+                    "raft", "sequencer", "relay", "ledger", "graph", "gateway", "storage", "query", "wire", "runtime")
+            .map(name -> "com.hexmoor.server." + name + "..")
+            .toArray(String[]::new);
+
+    private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
+            "java.lang.System.nanoTime",
+            "java.lang.System.currentTimeMillis",
+            "java.lang.System.identityHashCode",
+            "java.lang.System.getenv",
+            "java.lang.System.getProperty",
+            "java.lang.Math.random",
+            "java.time.Instant.now",
+            "java.util.UUID.randomUUID",
+            "java.util.Collection.parallelStream",
+            "java.util.List.parallelStream");
+
+    @Test
+    void nodeLogicReachesNoFileSocketOrProductionRuntime() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(NODE_LOGIC)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "java.net..",
+                        "javax.net..",
+                        "io.netty..",
+                        "com.hexmoor.server.process..",
+                        "com.hexmoor.server.http..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void nodeLogicHasNoThreadClockOrRandomnessOfItsOwn() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(NODE_LOGIC)
+                .should()
+                .dependOnClassesThat(belongToAnyOf(
+                        Thread.class,
+                        Runtime.class,
+                        Executor.class,
+                        Executors.class,
+                        CompletableFuture.class,
+                        LockSupport.class,
+                        Clock.class,
+                        Random.class,
+                        SecureRandom.class,
+                        ThreadLocalRandom.class,
+                        File.class))
+                .orShould()
+                .callMethodWhere(target(DescribedPredicate.describe(
+                        "is nondeterministic",
+                        method -> NONDETERMINISTIC_METHODS.contains(
+                                method.getOwner().getName() + "." + method.getName()))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void nodeLogicPackagesHaveNoCycle() {
+        slices().matching("com.hexmoor.server.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAnyPackage(NODE_LOGIC)));
+    }
+
+    @Test
+    void theVerifierSharesNoCodeWithTheEngine() {
+        noClasses()
+                .that()
+                .resideInAPackage("com.hexmoor.cli.verify..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(NODE_LOGIC)
+                .check(CLASSES);
+    }
+
+    @Test
+    void theProtocolHasNoTransport() {
+        noClasses()
+                .that()
+                .resideInAPackage("com.hexmoor.protocol..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.netty..", "java.net..", "java.nio.channels..")
+                .check(CLASSES);
+    }
+}
