@@ -9,7 +9,9 @@ import com.hexmoor.server.process.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,7 +48,8 @@ public final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
-        List<NodeConfig> nodes = HostPlanner.planNodes(HostsFile.read(hostsFile), ledgers, basePort);
+        List<HostsFile.Entry> entries = HostsFile.read(hostsFile);
+        List<NodeConfig> nodes = HostPlanner.planNodes(entries, ledgers, basePort);
         ClusterInitializer.initialize(
                 new ClusterFiles(directory.getPath()),
                 (clusterId, tokenHash) ->
@@ -56,6 +59,14 @@ public final class InitCommand implements Callable<Integer> {
                 .getErr()
                 .println("wrote " + directory.getPath()
                         + "; give each host cluster.toml, ca.pem and its own keys/ID.pem");
+        Set<String> usedHosts = nodes.stream().map(NodeConfig::host).collect(Collectors.toSet());
+        List<String> unusedHosts = entries.stream()
+                .map(HostsFile.Entry::host)
+                .filter(host -> !usedHosts.contains(host))
+                .toList();
+        if (!unusedHosts.isEmpty()) {
+            command.commandLine().getErr().println("these hosts have no node: " + String.join(" ", unusedHosts));
+        }
         return 0;
     }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
     private static final String HOSTS = """
@@ -69,19 +68,20 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 20, 132})
-    void assignsRolesToAPlainListOfHosts(int hostCount) throws IOException {
-        runInit(
-                        IntStream.range(0, hostCount)
-                                .mapToObj(index -> "h" + index + "\n")
-                                .collect(Collectors.joining()),
-                        40)
-                .assertSucceeded();
+    @CsvSource({"3, 0", "4, 0", "20, 1", "132, 0"})
+    void assignsRolesToAPlainListOfHosts(int hostCount, int unusedCount) throws IOException {
+        CommandResult result = runInit(
+                IntStream.range(0, hostCount)
+                        .mapToObj(index -> "h" + index + "\n")
+                        .collect(Collectors.joining()),
+                40);
+        result.assertSucceeded();
+        assertThat(result.errors().contains("have no node")).isEqualTo(unusedCount > 0);
         Map<String, Set<Integer>> zonesByHost = readCluster().nodes().stream()
                 .collect(Collectors.groupingBy(
                         NodeConfig::host, Collectors.mapping(NodeConfig::zone, Collectors.toSet())));
         assertThat(zonesByHost)
-                .hasSize(hostCount)
+                .hasSize(hostCount - unusedCount)
                 .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
     }
 

@@ -35,7 +35,9 @@ final class MetricRegistry {
                     .append(' ')
                     .append(escape(family.help()))
                     .append('\n');
-            text.append("# TYPE ").append(name).append(name.endsWith("_total") ? " counter\n" : " gauge\n");
+            text.append("# TYPE ")
+                    .append(name)
+                    .append(name.endsWith("_total") || name.endsWith("_bucket") ? " counter\n" : " gauge\n");
             family.valuesByLabels()
                     .forEach((labels, value) -> text.append(name)
                             .append(labels)
