@@ -18,6 +18,8 @@ final class AdmissionControl {
     /** A longer gap between updates is this gateway's own pause, which says nothing about the other nodes. */
     private static final long MAX_ELAPSED_NANOS = 150_000_000;
 
+    private static final int MAX_EXEMPT_DELAY_MILLIS = 2000;
+
     /** Adding the golden ratio modulo 1 spreads refusals more evenly than random numbers do. */
     private static final double TICKET_STEP = 0.6180339887498949;
 
@@ -92,13 +94,14 @@ final class AdmissionControl {
     }
 
     /** Counts operation as in flight and returns null, or returns why it is refused. */
-    Reply.@Nullable Failure admitOperation(ClientConnection connection, Operation operation) {
+    Reply.@Nullable Failure admitOperation(Submission submission, Operation operation) {
+        ClientConnection connection = submission.connection();
         Reply.Failure refusal = checkGateway(connection);
         if (refusal == null) {
             refusal = checkLedgers(operation);
         }
-        if (refusal == null && operationsInFlight >= settings.minOperationsInFlight()) {
-            refusal = shedLoad(connection, operation);
+        if (refusal == null) {
+            refusal = shedLoad(submission, operation);
         }
         if (refusal == null) {
             operationsInFlight++;
@@ -239,23 +242,33 @@ final class AdmissionControl {
         return null;
     }
 
-    private Reply.@Nullable Failure shedLoad(ClientConnection connection, Operation operation) {
-        // A connection with less than half the mean share of the backlog is not the cause of it.
-        if (2L * connection.operationsInFlight * busyConnectionCount < operationsInFlight) {
-            return null;
-        }
+    private Reply.@Nullable Failure shedLoad(Submission submission, Operation operation) {
         ticket += TICKET_STEP;
         ticket -= ticket >= 1 ? 1 : 0;
-        if (ticket >= sequencerShedder.getAdmittedFraction()) {
+        if (isShed(sequencerShedder, submission)) {
             return getSequencerBacklogRefusal();
         }
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
-            if (ticket >= gate.shedder.getAdmittedFraction()) {
+            if (isShed(gate.shedder, submission)) {
                 return gate.lagging;
             }
         }
         return null;
+    }
+
+    private boolean isShed(LoadShedder shedder, Submission submission) {
+        if (ticket < shedder.getAdmittedFraction()) {
+            return false;
+        }
+        // Operations that timed out are still queued but no longer in flight, so a long delay allows no exemption.
+        if (shedder.getDelayMillis() >= Math.min(submission.timeoutMillis() / 2.0, MAX_EXEMPT_DELAY_MILLIS)) {
+            return true;
+        }
+        // A small backlog limits itself, and a connection with under half the mean share of a large one is not its
+        // cause.
+        return operationsInFlight >= settings.minOperationsInFlight()
+                && 2L * submission.connection().operationsInFlight * busyConnectionCount >= operationsInFlight;
     }
 
     private Reply.Failure getSequencerBacklogRefusal() {

@@ -23,6 +23,7 @@ final class LoadShedder {
     /** Counts up to graceNanos while the delay exceeds the target. */
     private long excessNanos;
 
+    private double lastDelayMillis;
     private double integral;
     private double admittedFraction = 1;
 
@@ -35,8 +36,13 @@ final class LoadShedder {
         return admittedFraction;
     }
 
+    double getDelayMillis() {
+        return lastDelayMillis;
+    }
+
     /** Advances by elapsedNanos, during which the delay was delayMillis. */
     void updateDelay(double delayMillis, long elapsedNanos) {
+        lastDelayMillis = delayMillis;
         double error = delayMillis / targetDelayMillis - 1;
         if (excessNanos < graceNanos) {
             // The backlog of a pause drains by itself, so only a delay that persists starts shedding.

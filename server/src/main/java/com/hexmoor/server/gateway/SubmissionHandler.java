@@ -63,7 +63,7 @@ final class SubmissionHandler {
         for (int itemIndex = 0; frame.hasRemaining(); itemIndex++) {
             int length = frame.readCount();
             item.wrap(frame.getArray(), frame.skip(length), length);
-            Reply.Failure refusal = checkOperation(connection, token);
+            Reply.Failure refusal = checkOperation(submission, token);
             if (refusal == null) {
                 addRecord(submission, itemIndex, token.principalNumber());
             } else {
@@ -90,7 +90,7 @@ final class SubmissionHandler {
         }
     }
 
-    private Reply.@Nullable Failure checkOperation(ClientConnection connection, Token token) {
+    private Reply.@Nullable Failure checkOperation(Submission submission, Token token) {
         Reply.Failure refusal = decodeOperation();
         if (refusal == null) {
             refusal = validator.findDefect(operation);
@@ -98,7 +98,7 @@ final class SubmissionHandler {
         if (refusal == null) {
             refusal = policy.checkOperation(token, operation);
         }
-        return refusal != null ? refusal : admission.admitOperation(connection, operation);
+        return refusal != null ? refusal : admission.admitOperation(submission, operation);
     }
 
     private Reply.@Nullable Failure decodeOperation() {

@@ -52,6 +52,22 @@ class AdmissionControlTest {
     }
 
     @Test
+    void operationsThatTimeOutDoNotHideTheBacklog() {
+        fixture.relays.forEach(relay -> relay.nanosPerOperation = 10 * Scheduler.MILLISECOND);
+        for (int step = 0; step < 4000; step++) {
+            if (step == 2000) {
+                client.results.clear();
+            }
+            client.sendOperations(300, createTransfer(step, USD, 1, 2, 1));
+            fixture.runForMillis(5);
+        }
+
+        assertThat(findResults(null).size())
+                .as("outcomes in 10 s, at a capacity of 100/s")
+                .isGreaterThan(800);
+    }
+
+    @Test
     void overloadSparesOtherLedgersAndLightConnections() {
         FrameClient light = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
         sendLoad(2 * CAPACITY, 2000);
