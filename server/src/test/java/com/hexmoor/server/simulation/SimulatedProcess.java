@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -36,6 +37,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private final long nanoTimeOffset;
     private final Map<String, DoubleSupplier> metrics = new TreeMap<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private Consumer<ByteReader> messageInterceptor = _ -> {};
     private @Nullable Node node;
     private boolean alive = true;
     private boolean paused;
@@ -139,6 +141,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         return Objects.requireNonNull(node, "the node's constructor has not returned");
     }
 
+    /** Lets messageInterceptor inspect or alter each message before the node gets it. */
+    public void setMessageInterceptor(Consumer<ByteReader> messageInterceptor) {
+        this.messageInterceptor = messageInterceptor;
+    }
+
     public long getWorkCallCount() {
         return workCallCount;
     }
@@ -179,6 +186,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        messageInterceptor.accept(message);
         try {
             getNode().onMessage(link, message);
         } catch (MalformedDataException exception) {

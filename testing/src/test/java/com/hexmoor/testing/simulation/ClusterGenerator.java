@@ -16,7 +16,9 @@ import java.util.UUID;
 final class ClusterGenerator {
     static final String ADMIN_TOKEN = "simulated-admin-token";
 
-    private static final List<String> LEDGER_CODES = List.of("USD", "EUR", "GBP", "JPY", "CHF");
+    private static final List<String> LEDGER_CODES =
+            List.of("USD EUR GBP JPY CHF CAD AUD NZD SEK NOK DKK PLN CZK HUF SGD HKD MXN ZAR".split(" ", -1));
+    private static final int TYPICAL_MAX_LEDGER_COUNT = 5;
 
     private final RandomChoices random;
     private final Map<String, String> settings = new TreeMap<>();
@@ -27,11 +29,13 @@ final class ClusterGenerator {
 
     /** overrides replace drawn settings. */
     SimulatedCluster createCluster(Scenario scenario, Map<String, String> overrides) {
-        int ledgerCount = random.drawInt(scenario.isOutage() ? 3 : 1, LEDGER_CODES.size());
+        int ledgerCount = !scenario.isOutage() && random.drawChance(0.02)
+                ? LEDGER_CODES.size()
+                : random.drawInt(scenario.isOutage() ? 3 : 1, TYPICAL_MAX_LEDGER_COUNT);
         boolean needsStandby = scenario == Scenario.THREE_REPLICAS_LOST;
         var topology = new Topology(
                 LEDGER_CODES.subList(0, ledgerCount),
-                scenario.isOutage() ? ledgerCount : random.drawInt(1, ledgerCount),
+                scenario.isOutage() ? ledgerCount : random.drawInt(1, Math.min(ledgerCount, TYPICAL_MAX_LEDGER_COUNT)),
                 random.drawInt(1, 3),
                 random.drawInt(needsStandby ? 1 : 0, 2));
         drawSettings(scenario);

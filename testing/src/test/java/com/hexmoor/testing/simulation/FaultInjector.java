@@ -131,8 +131,9 @@ final class FaultInjector {
                 scheduleRepair(() -> network.setExtraLatencyNanos(address, 0));
             }
             case SLOW_DISK -> {
-                machine.setTaskDelayNanos(random.drawLogUniform(5, 300) * MILLISECOND);
-                scheduleRepair(() -> machine.setTaskDelayNanos(MILLISECOND));
+                List<SimulatedMachine> slowed = random.drawChance(0.5) ? List.of(machine) : pickGroup(machine);
+                slowed.forEach(member -> member.setTaskDelayNanos(random.drawLogUniform(5, 300) * MILLISECOND));
+                scheduleRepair(() -> slowed.forEach(member -> member.setTaskDelayNanos(MILLISECOND)));
             }
             case CLOCK_JUMP ->
                 machine.setClockOffsetMillis(random.drawLogUniform(1, 100_000_000) * random.drawInt(-1, 1));

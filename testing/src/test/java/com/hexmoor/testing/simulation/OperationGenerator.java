@@ -114,7 +114,11 @@ final class OperationGenerator {
         } else {
             addPair(legs, accounts.drawLedger(), accounts.drawAccount(), accounts.drawAccount(), accounts.drawAmount());
         }
-        if (random.drawChance(invalidRate)) {
+        if (random.drawChance(irregularRate / 20)) {
+            while (legs.size() + 2 <= Operation.MAX_LEGS) {
+                addPair(legs, accounts.drawLedger(), accounts.drawAccount(), accounts.drawAccount(), 1);
+            }
+        } else if (random.drawChance(invalidRate)) {
             legs.add(new Leg(accounts.drawLedger(), accounts.drawAccount(), random.drawInt(0, 1)));
         }
         return random.drawChance(0.2) ? random.shuffleElements(legs) : legs;
@@ -126,7 +130,7 @@ final class OperationGenerator {
                 random.drawChance(chainRate) ? chainEnd : new AccountKey(accounts.drawLedger(), accounts.drawAccount());
         long maker = accounts.drawMaker();
         addPair(legs, payer.ledger(), payer.account(), maker, accounts.drawAmount());
-        for (String ledger : drawLedgers(4)) {
+        for (String ledger : drawLedgers(Operation.MAX_LEG_LEDGERS)) {
             chainEnd = new AccountKey(ledger, accounts.drawAccount());
             addPair(legs, ledger, maker, chainEnd.account(), accounts.drawAmount());
         }
@@ -221,7 +225,8 @@ final class OperationGenerator {
             ledgerSums.merge(leg.ledger(), amount, BigInteger::add);
             accountSums.merge(new AccountKey(leg.ledger(), leg.account()), amount, BigInteger::add);
         }
-        return ledgerSums.values().stream().allMatch(sum -> sum.signum() == 0)
+        return ledgerSums.size() <= Operation.MAX_LEG_LEDGERS
+                && ledgerSums.values().stream().allMatch(sum -> sum.signum() == 0)
                 && accountSums.values().stream().allMatch(sum -> sum.abs().bitLength() < Long.SIZE);
     }
 }

@@ -81,7 +81,7 @@ final class Outage {
                     (isReplica && node.zone() == zones.get(node.ledgers().getFirst() % 3))
                             || (node.role() == Role.SEQUENCER && node.zone() == sequencerZone)
                             || (node.role() == Role.RELAY && node.zone() == relayZone);
-                case NO_FAULTS, RANDOM_FAULTS -> false;
+                case NO_FAULTS, DIVERGED_REPLICA, RANDOM_FAULTS -> false;
             };
         });
     }

@@ -4,8 +4,10 @@ import java.util.Arrays;
 
 /** What happens to the cluster while the workload runs. */
 enum Scenario {
-    /** Nothing fails, and every operation must finish without a retry after a timeout. */
+    /** Nothing fails, and every operation must finish within seconds. */
     NO_FAULTS,
+    /** One replica executes something else than its siblings, and then the workload runs during its rebuild. */
+    DIVERGED_REPLICA,
     /** Overlapping random faults; progress is required only after they heal. */
     RANDOM_FAULTS,
     /** One ledger loses two of its replicas. */
@@ -21,7 +23,7 @@ enum Scenario {
 
     static Scenario drawScenario(RandomChoices random) {
         if (random.drawChance(0.7)) {
-            return random.drawChance(0.1) ? NO_FAULTS : RANDOM_FAULTS;
+            return random.drawChance(0.9) ? RANDOM_FAULTS : random.drawChance(0.7) ? NO_FAULTS : DIVERGED_REPLICA;
         }
         return random.pickElement(
                 Arrays.stream(values()).filter(Scenario::isOutage).toList());
@@ -29,6 +31,6 @@ enum Scenario {
 
     /** Returns true if a fixed set of nodes is down while the others must keep committing. */
     boolean isOutage() {
-        return this != NO_FAULTS && this != RANDOM_FAULTS;
+        return this != NO_FAULTS && this != DIVERGED_REPLICA && this != RANDOM_FAULTS;
     }
 }

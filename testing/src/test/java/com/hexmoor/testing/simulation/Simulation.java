@@ -77,7 +77,11 @@ final class Simulation {
             requireFinished("a new cluster starts");
             context.requireProgress("a new cluster starts", PROGRESS_TIMEOUT_NANOS, this::isReady, () -> "not ready");
         }
+        if (scenario == Scenario.DIVERGED_REPLICA) {
+            new Divergence(context).runDivergence(workload, supervisor);
+        }
         workload.scheduleTraffic((int) random.drawLogUniform(50, random.drawChance(0.1) ? 5000 : 1000), trafficNanos);
+        new DurabilityCheck(context, supervisor).scheduleChecks(trafficNanos);
         if (scenario.isOutage()) {
             new Outage(context, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Starts production nodes and restarts them, as a service manager would. A stop without an injected cause fails. */
 final class Supervisor {
     private static final long RESTART_CHECK_INTERVAL_NANOS = 500 * MILLISECOND;
+    private static final String REBUILD_EVENT = "replica_rebuilding";
 
     private final SimulationContext context;
     private final Set<Integer> damagedNodes = new HashSet<>();
@@ -53,10 +54,20 @@ final class Supervisor {
         damagedNodes.add(machine.getConfig().index());
     }
 
+    boolean isDamaged(SimulatedMachine machine) {
+        return damagedNodes.contains(machine.getConfig().index());
+    }
+
+    boolean hasRebuilt(SimulatedMachine machine) {
+        return context.getCluster().getLogEvents().stream()
+                .anyMatch(event -> event.name().equals(REBUILD_EVENT)
+                        && event.nodeIndex() == machine.getConfig().index());
+    }
+
     void checkRebuilds() {
         for (LogEvent event : context.getCluster().getLogEvents()) {
             PromiseViolation.require(
-                    !event.name().equals("replica_rebuilding") || damagedNodes.contains(event.nodeIndex()),
+                    !event.name().equals(REBUILD_EVENT) || damagedNodes.contains(event.nodeIndex()),
                     "replicas agree without rebuilding",
                     () -> context.getCluster()
                                     .getMachine(event.nodeIndex())
@@ -80,9 +91,8 @@ final class Supervisor {
     }
 
     private boolean isInjected(SimulatedMachine machine, Throwable failure) {
-        boolean isDamaged = damagedNodes.contains(machine.getConfig().index());
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause -> String.valueOf(cause.getMessage()).contains(SimulatedDisk.INJECTED_ERROR)
-                        || (isDamaged && cause instanceof CorruptDataException));
+                        || (isDamaged(machine) && cause instanceof CorruptDataException));
     }
 }

@@ -1,0 +1,60 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.wire.MessageType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Makes one replica diverge in a way that no checksum of its own can detect, as a defect in its execution would: it
+ * receives a different opening balance than its siblings. Only the comparison of state hashes can find that.
+ */
+final class Divergence {
+    private static final long ACCOUNT = 3_000_000;
+    private static final long OPENING_BALANCE = 0x1234_5678_9ABC_DEF0L;
+
+    private final SimulationContext context;
+    private final SimulatedMachine victim;
+    private final byte[] encodedBalance =
+            new ByteWriter().writeSignedVarint(OPENING_BALANCE).toByteArray();
+    private boolean isAltered;
+
+    Divergence(SimulationContext context) {
+        this.context = context;
+        victim = context.getRandom()
+                .pickElement(context.findMachines(node -> !node.ledgers().isEmpty()));
+    }
+
+    /** Runs on an idle cluster until the replica starts its rebuild. */
+    void runDivergence(Workload workload, Supervisor supervisor) {
+        supervisor.markDamaged(victim);
+        victim.getRunningProcess().setMessageInterceptor(this::alterMessage);
+        int ledger = context.getRandom().pickElement(victim.getConfig().ledgers());
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(new AccountOpening(context.getLedgers().getCode(ledger), ACCOUNT, OPENING_BALANCE, 0)));
+        context.requireProgress(
+                "a diverged replica rebuilds",
+                10 * SECOND,
+                () -> supervisor.hasRebuilt(victim),
+                () -> "victim=" + victim.getConfig().id() + ", isAltered=" + isAltered);
+    }
+
+    private void alterMessage(ByteReader message) {
+        byte[] bytes = message.getArray();
+        if (isAltered || bytes[message.getOffset()] == MessageType.HISTORY) {
+            return;
+        }
+        for (int start = 0, end = encodedBalance.length; end <= bytes.length && !isAltered; start++, end++) {
+            if (Arrays.equals(bytes, start, end, encodedBalance, 0, encodedBalance.length)) {
+                bytes[start] ^= 2;
+                isAltered = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.raft.Segment;
+import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.simulation.ScriptedNode;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.util.List;
+
+/**
+ * Checks directly that what clients have seen is durable on a majority of sequencers. Losing such data end to end takes
+ * a power loss on all three within one fsync's time, which random faults almost never achieve.
+ */
+final class DurabilityCheck {
+    private static final int SAMPLE_COUNT = 8;
+
+    private final SimulationContext context;
+    private final Supervisor supervisor;
+
+    DurabilityCheck(SimulationContext context, Supervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+    }
+
+    /** Schedules checks right after some of the acknowledgements within durationNanos. */
+    void scheduleChecks(long durationNanos) {
+        for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+            context.getScheduler()
+                    .schedule(
+                            context.getRandom().source().nextLong(durationNanos),
+                            () -> context.runOnTrigger(Trigger.ACKNOWLEDGEMENT, _ -> checkDisks()));
+        }
+    }
+
+    private void checkDisks() {
+        long position = context.getHistory().getObservedPosition();
+        // A damaged disk may have held the position before the damage.
+        List<Long> durablePositions = context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
+                .map(machine -> supervisor.isDamaged(machine) ? Long.MAX_VALUE : recoverLastPosition(machine))
+                .sorted()
+                .toList();
+        PromiseViolation.require(
+                durablePositions.get(1) >= position,
+                "acknowledged means durable on a majority",
+                () -> "a client saw position=" + position + ", but the sequencers' disks end at " + durablePositions);
+    }
+
+    /** Returns where the log would end if machine lost every unsynced write now. */
+    private long recoverLastPosition(SimulatedMachine machine) {
+        SimulatedMachine clone = new SimulatedCluster(0, context.getCluster().getConfig())
+                .getMachine(machine.getConfig().index());
+        clone.setDisk(machine.getDisk().copy());
+        clone.getDisk().losePower(0);
+        clone.start(_ -> new ScriptedNode((_, _) -> {}));
+        Segment lastSegment = new SegmentLog(clone.getRunningProcess()).findLastSegment();
+        return lastSegment == null ? 0 : lastSegment.getEndPosition();
+    }
+}
