@@ -27,7 +27,8 @@ final class AccountSegment {
     private static final int TAIL_LONGS = 3 * LINE_LONGS;
 
     private static final double MAX_LOAD = 0.85;
-    private static final int MAX_MEAN_DISPLACEMENT = 4;
+    /** The mixed hash averages about 1.7 over the range of loads. */
+    private static final int MAX_MEAN_DISPLACEMENT = 2;
 
     /** The number of leading hash bits that all of this segment's accounts share. */
     final int depth;

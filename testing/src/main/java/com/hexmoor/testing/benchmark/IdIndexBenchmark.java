@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
 
 /**
  * Fills an id index with random ids, of which 0.5% are retried, then reopens it and looks up old ids. It checks every
@@ -30,7 +29,6 @@ public final class IdIndexBenchmark {
     private final long[] hashes = new long[GROUP_SIZE];
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> manifests = new ArrayList<>();
-    private final LongPredicate matchesNothing = location -> false;
     private long idCount;
     private int checkpointCount;
     private long prefetchSum;
@@ -92,7 +90,7 @@ public final class IdIndexBenchmark {
         }
         prefetchSum += index.prefetchAll(hashes, GROUP_SIZE);
         for (long endCount = idCount + GROUP_SIZE; idCount < endCount; idCount++) {
-            checkLocation(index.findOrInsert(hashId(idCount), idCount * RECORD_BYTES, matchesNothing), -1);
+            checkLocation(index.findOrInsert(hashId(idCount), idCount * RECORD_BYTES, location -> false), -1);
         }
         checkDuplicate(index, idCount - 1 - random.nextLong(Math.min(idCount, RETRY_WINDOW_IDS)));
     }
