@@ -3,6 +3,7 @@ package com.hexmoor.cli.cluster;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +45,16 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=10",
                 "-XX:MaxNewSize=" + youngMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters live in a mapped file, so a busy disk can stall a safepoint.
                 "-XX:-UsePerfData"));
+        // The dependency graph relinks pooled objects, which G1's write barrier makes twice as slow. These roles
+        // allocate little, and the other zones answer during a pause.
+        options.addAll(
+                node.role().hostsReplicas() || node.role() == Role.RELAY
+                        ? List.of("-XX:+UseParallelGC")
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }

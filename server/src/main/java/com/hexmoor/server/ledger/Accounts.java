@@ -16,7 +16,7 @@ final class Accounts {
     private BigInteger restoredIssued = BigInteger.ZERO;
 
     Accounts(NodeRuntime runtime) {
-        String rule = runtime.getCluster().settings().getString("scheduling", "locks");
+        String rule = runtime.getCluster().settings().getString("scheduling", "deferred");
         scheduling = Scheduling.valueOf(rule.toUpperCase(Locale.ROOT));
         shards = new AccountShard[runtime.getWorkers().getWorkerCount()];
         Arrays.setAll(shards, index -> new AccountShard(scheduling));

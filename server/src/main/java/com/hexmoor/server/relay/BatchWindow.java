@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.TreeMap;
@@ -11,21 +12,23 @@ final class BatchWindow {
     private static final long SAMPLE_INTERVAL_NANOS = 5_000_000;
     private static final int MAX_SAMPLES = 4096;
 
-    private record Retained(Batch batch, int byteCount, long receivedNanos) {}
+    /** ringOffset counts every byte ever used, so that it orders batches. */
+    private record Retained(long ringOffset, int byteCount, long receivedNanos) {}
 
-    private final long maxBytes;
+    /** Copies of the batches. Keeping the messages themselves would make each young collection copy them. */
+    private final byte[] ring;
 
     /** By start position. */
     private final TreeMap<Long, Retained> batches = new TreeMap<>();
 
     private final TreeMap<Long, Long> receivedNanosByStart = new TreeMap<>();
-    private long byteCount;
+    private long nextRingOffset;
     private long nextSampleNanos;
     private LogCursor head;
 
-    BatchWindow(LogCursor start, long maxBytes) {
+    BatchWindow(LogCursor start, int ringBytes) {
         this.head = start;
-        this.maxBytes = maxBytes;
+        ring = new byte[ringBytes];
     }
 
     LogCursor getHead() {
@@ -36,14 +39,18 @@ final class BatchWindow {
         return batches.isEmpty() ? head.position() : batches.firstKey();
     }
 
-    void add(Batch batch, int batchBytes, long nowNanos) {
-        while (!batches.isEmpty()
-                && (byteCount > maxBytes
-                        || nowNanos - batches.firstEntry().getValue().receivedNanos > RETENTION_NANOS)) {
-            byteCount -= batches.pollFirstEntry().getValue().byteCount;
+    /** Adds batch, whose encoding is byteCount bytes at offset. */
+    void add(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
+        int spaceToEnd = ring.length - (int) (nextRingOffset % ring.length);
+        long ringOffset = nextRingOffset + (byteCount > spaceToEnd ? spaceToEnd : 0);
+        nextRingOffset = ringOffset + byteCount;
+        batches.put(batch.start().position(), new Retained(ringOffset, byteCount, nowNanos));
+        while (!batches.isEmpty() && isExpired(batches.firstEntry().getValue(), nowNanos)) {
+            batches.pollFirstEntry();
         }
-        batches.put(batch.start().position(), new Retained(batch, batchBytes, nowNanos));
-        byteCount += batchBytes;
+        if (byteCount <= ring.length) {
+            System.arraycopy(bytes, offset, ring, (int) (ringOffset % ring.length), byteCount);
+        }
         head = batch.end();
         if (nowNanos >= nextSampleNanos) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
@@ -58,7 +65,12 @@ final class BatchWindow {
     @Nullable
     Batch findBatchAfter(LogCursor cursor) {
         Retained retained = batches.get(cursor.position());
-        return retained != null && retained.batch.start().equals(cursor) ? retained.batch : null;
+        if (retained == null) {
+            return null;
+        }
+        Batch batch = Batch.decode(
+                new ByteReader().wrap(ring, (int) (retained.ringOffset % ring.length), retained.byteCount));
+        return batch.start().equals(cursor) ? batch : null;
     }
 
     /** Returns for how long the relay has had the operation after position; 0 if it has none. */
@@ -68,5 +80,10 @@ final class BatchWindow {
         }
         var sample = receivedNanosByStart.floorEntry(position);
         return nowNanos - (sample == null ? receivedNanosByStart.firstEntry() : sample).getValue();
+    }
+
+    private boolean isExpired(Retained retained, long nowNanos) {
+        return nextRingOffset - retained.ringOffset > ring.length
+                || nowNanos - retained.receivedNanos > RETENTION_NANOS;
     }
 }

@@ -141,7 +141,7 @@ public final class RelayNode implements Node {
                     skipToNewest("a batch does not continue the relay's position");
                     return;
                 }
-                zone.addBatch(batch, message.getOffset() - offset, nowNanos);
+                zone.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
                 lastBatchNanos = nowNanos;
             }
         }

@@ -39,7 +39,7 @@ final class Zone {
     Zone(NodeRuntime runtime, Gateways gateways, LogCursor start) {
         cluster = runtime.getCluster();
         int windowPositions = getWindowPositions(runtime);
-        window = new BatchWindow(start, Math.min(runtime.getMemoryBytes() / 8, windowPositions * 32L));
+        window = new BatchWindow(start, (int) Math.min(runtime.getMemoryBytes() / 16, windowPositions * 16L));
         feeds = new Feeds(cluster.ledgers().size());
         boolean evaluates =
                 !cluster.settings().getString("relay_evaluation", "on").equals("off");
@@ -57,9 +57,9 @@ final class Zone {
                 runtime.getCluster().settings().getInt("relay_window_positions", (int) defaultPositions));
     }
 
-    void addBatch(Batch batch, int byteCount, long nowNanos) {
+    void addBatch(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
         evaluator.sliceBatch(batch);
-        window.add(batch, byteCount, nowNanos);
+        window.add(batch, bytes, offset, byteCount, nowNanos);
     }
 
     void onPublication(Link link, ByteReader in, long nowNanos) {

@@ -90,11 +90,19 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         decision.setShape(SHAPE);
         graph.addOwnRead(decision, 0, LegRead.PASSED);
         addLeg(decision, payer, Rank.FIRST_LEG, -amount, amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
-        addLeg(decision, payee, Rank.FIRST_LEG + 1, amount, Long.MIN_VALUE, Long.MAX_VALUE - amount, Outcome.BALANCE_OVERFLOW);
+        addLeg(
+                decision,
+                payee,
+                Rank.FIRST_LEG + 1,
+                amount,
+                Long.MIN_VALUE,
+                Long.MAX_VALUE - amount,
+                Outcome.BALANCE_OVERFLOW);
         graph.drain();
     }
 
-    private void addLeg(Decision decision, AccountQueue queue, int rank, long amount, long minimum, long maximum, int code) {
+    private void addLeg(
+            Decision decision, AccountQueue queue, int rank, long amount, long minimum, long maximum, int code) {
         long read = queue.evaluate(minimum, maximum, code);
         boolean settled = read != LegRead.UNSETTLED;
         graph.attach(decision, queue.append(amount, rank, settled ? Entry.SETTLED : code, minimum, maximum, false));
