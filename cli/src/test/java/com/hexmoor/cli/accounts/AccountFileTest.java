@@ -1,0 +1,119 @@
+package com.hexmoor.cli.accounts;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.hexmoor.cli.io.TextFiles;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.OperationMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccountFileTest {
+    private static final LedgerCodes LEDGERS = new LedgerCodes(List.of("USD", "EUR"));
+    private static final String HEADER = "ledger,account,opening_balance,overdraft_limit,state\n";
+    private static final String CLEAN_FILE = HEADER + "USD,1,-250,1000,open\nEUR,9007199254740993,7,0,frozen\n";
+    private static final List<LedgerOperation> EXPECTED = List.of(
+            new AccountOpening("USD", 1, -250, 1000),
+            new AccountOpening("EUR", 9_007_199_254_740_993L, 7, 0, AccountState.FROZEN));
+
+    private final StringWriter warnings = new StringWriter();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                CLEAN_FILE,
+                "Accounts, March\r\n\r\nLedger;Account;Opening Balance;OVERDRAFT-LIMIT;State;\r\n"
+                        + "usd; 1 ;-250;1000;;\r\n;;;;;\r\neur;9007199254740993;+7;0;Frozen;",
+                "state\tledger\taccount\tbalance\toverdraft_limit\n"
+                        + "open\tUSD\t1\t-250\t1000\nfrozen\t\"EUR\"\t\"9007199254740993\"\t7\t0\n\n"
+            })
+    void savedFormsGiveTheSameAccounts(String text) throws IOException {
+        assertThat(readOpenings(new StringReader(text))).isEqualTo(EXPECTED);
+        assertThat(warnings.toString()).isEmpty();
+    }
+
+    @Test
+    void byteOrderMarkSelectsTheEncoding(@TempDir Path directory) throws IOException {
+        for (Charset charset : List.of(UTF_8, UTF_16)) {
+            String text = charset.equals(UTF_8) ? "\uFEFF" + CLEAN_FILE : CLEAN_FILE;
+            Path file = Files.writeString(directory.resolve("accounts.csv"), text, charset);
+            try (Reader reader = TextFiles.openReader(file)) {
+                assertThat(readOpenings(reader)).isEqualTo(EXPECTED);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    USD,2,10.00,0,open               | line 4: opening_balance '10.00' is not an integer
+                    USD,2,"1,000",0,open             | line 4: opening_balance '1,000' is not an integer
+                    USD,2,1,000,0,open               | line 4: field 6, 'open', has no column
+                    USD,2,,0,open                    | line 4: opening_balance '' is not an integer
+                    USD,2,5                          | line 4: overdraft_limit '' is not an integer
+                    USD,9.0072E+15,5,0,open          | line 4: account '9.0072E+15' is not an integer
+                    USD,9223372036854775808,5,0,open | line 4: account '9223372036854775808' is outside
+                    USD,2,5,-1,open                  | line 4: overdraft_limit '-1' is negative
+                    JPY,2,5,0,open                   | line 4: ledger 'JPY' does not exist
+                    USD,2,5,0,dormant                | line 4: state must be open, frozen or closed
+                    USD,2,5,0,closed                 | line 4: state closed needs a zero balance
+                    USD,1,5,0,open                   | line 4: account USD:1 has other values on line 2
+                    """)
+    void wrongRowIsNamed(String row, String expectedMessage) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(CLEAN_FILE + row)))
+                .withMessageStartingWith(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    USD,1,5,0                                              | found no header row
+                    ledger,account,opening_balance                         | no column overdraft_limit
+                    ledger,account,balance,opening_balance,overdraft_limit | both opening_balance and balance
+                    ledger,account,account,balance,overdraft_limit         | repeats the column account
+                    """)
+    void wrongHeaderIsNamed(String header, String expectedMessage) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(header)))
+                .withMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void accountAboveTheHeaderIsNotSkippedAsATitle() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader("USD,7,5,0,open\n" + CLEAN_FILE)))
+                .withMessage("line 1: an account row precedes the header");
+    }
+
+    @Test
+    void identicalRowsAreAcceptedAndUnknownColumnsAreReported() throws IOException {
+        String text = "ledger,account,balance,overdraft_limit,owner\nUSD,1,5,0,a\nUSD,1,5,0,b\n";
+        assertThat(readOpenings(new StringReader(text))).hasSize(2);
+        assertThat(warnings.toString()).contains("ignoring the column 'owner'");
+    }
+
+    private List<LedgerOperation> readOpenings(Reader source) throws IOException {
+        List<LedgerOperation> openings = new ArrayList<>();
+        AccountFile.readFile(source, LEDGERS, new PrintWriter(warnings, true))
+                .forEachOpening((opening, _) -> openings.add(OperationMapper.createValue(opening, LEDGERS)));
+        return openings;
+    }
+}

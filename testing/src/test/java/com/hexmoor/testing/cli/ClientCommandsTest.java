@@ -1,0 +1,182 @@
+package com.hexmoor.testing.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.hexmoor.cli.Main;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.testing.api.SharedCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientCommandsTest {
+    private static final String HEADER = "ledger,account,opening_balance,overdraft_limit\n";
+
+    private final Path directory;
+
+    ClientCommandsTest(@TempDir Path directory) {
+        this.directory = directory;
+    }
+
+    @Test
+    void importIsRepeatableAndExportListsTheAccounts() throws IOException {
+        long account = SharedCluster.allocateAccount();
+        Path file = writeFile(HEADER + "USD," + account + ",-5,10\nEUR," + account + ",7,0\n");
+
+        assertThat(runCommand("accounts", "import", file).assertSuccess().output())
+                .startsWith("opened 2 accounts, 0 were");
+        assertThat(runCommand("accounts", "import", file).assertSuccess().output())
+                .startsWith("opened 0 accounts, 2 were");
+        assertThat(runCommand("accounts", "export").assertSuccess().output().lines())
+                .startsWith("ledger,account,balance,overdraft_limit,state")
+                .containsSubsequence("USD," + account + ",-5,10,open", "EUR," + account + ",7,0,open");
+    }
+
+    @Test
+    void importOfAFileWithAWrongRowChangesNothing() throws IOException {
+        long account = SharedCluster.allocateAccount();
+        Path file = writeFile(HEADER + "USD," + account + ",5,0\nEUR," + account + ",7.50,0\n");
+
+        runCommand("accounts", "import", file).assertFailure("line 3: opening_balance '7.50'");
+        runCommand("balance", "USD:" + account).assertFailure("account USD:" + account + " does not exist");
+    }
+
+    @Test
+    void importSaysWhatWasAppliedWhenAnAccountExistsWithOtherValues() throws IOException {
+        long account = SharedCluster.openAccount("USD", 1);
+        Path file = writeFile(HEADER + "USD," + account + ",2,0\nEUR," + account + ",7,0\n");
+
+        runCommand("accounts", "import", file)
+                .assertFailure("line 2: account_exists")
+                .assertFailure("opened 1 accounts, 0 were already open, 1 exist with other values");
+    }
+
+    @Test
+    void submittedTransfersAppearInEveryReadCommand() throws IOException {
+        long payer = SharedCluster.openAccount("USD", 100);
+        long payee = SharedCluster.openAccount("USD", 0);
+        UUID id = UUID.randomUUID();
+        String first = formatTransfer(id, payer, payee, 60);
+        Path file = writeFile(
+                String.join("\n", first, "{\"id\": 1,", formatTransfer(UUID.randomUUID(), payer, payee, 60), first));
+
+        List<JsonNode> results = runCommand("submit", file)
+                .assertFailure("line 2: invalid_transfer")
+                .parseLines();
+
+        assertThat(getTexts(results, "status")).containsExactly("committed", "refused", "rejected", "committed");
+        assertThat(results.getLast().path("duplicate").asBoolean()).isTrue();
+        String position = results.getFirst().path("position").asText();
+        assertThat(getTexts(
+                        runCommand("balance", "usd:" + payee, "USD:" + payer).parseLines(), "balance"))
+                .containsExactly("60", "40");
+        assertThat(getTexts(runCommand("lookup", "USD", id).parseLines(), "position"))
+                .containsExactly(position);
+        assertThat(getTexts(runCommand("statement", "USD:" + payer).parseLines(), "amount"))
+                .containsExactly("-60");
+        assertThat(runCommand("statement", "USD:" + payer, "--to", "2000-01-01")
+                        .assertSuccess()
+                        .output())
+                .isEmpty();
+        List<JsonNode> log =
+                runCommand("log", "export", "--from", position).assertSuccess().parseLines();
+        assertThat(log.getFirst().path("id").asText()).isEqualTo(id.toString());
+        assertThat(getTexts(log, "original_position")).contains(position);
+        assertThat(getTexts(log, "position"))
+                .isEqualTo(LongStream.range(0, log.size())
+                        .mapToObj(offset -> Long.toString(Long.parseLong(position) + offset))
+                        .toList());
+    }
+
+    @Test
+    @Timeout(120)
+    void followPrintsOperationsThatArriveLater() throws IOException {
+        long payer = SharedCluster.openAccount("USD", 100);
+        long position = SharedCluster.getClient().readPosition().join();
+        Process follower = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "--directory=" + SharedCluster.getDirectory(),
+                        "log",
+                        "export",
+                        "--follow",
+                        "--from=" + position)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (BufferedReader lines = follower.inputReader()) {
+            assertThat(lines.readLine()).startsWith("{\"position\":\"" + position + "\"");
+            TransferId id = TransferId.createRandom();
+            SharedCluster.getClient()
+                    .submit(Transfer.of(id, "USD", payer, SharedCluster.allocateAccount(), 1))
+                    .join();
+            assertThat(lines.readLine())
+                    .startsWith("{\"position\":\"" + (position + 1) + "\"")
+                    .contains(id.toString());
+        } finally {
+            follower.destroyForcibly();
+        }
+    }
+
+    @Test
+    void tokenIsCreatedListedAndRevoked() throws IOException {
+        Path secretFile = directory.resolve("secret");
+        JsonNode token = runCommand(
+                        "token",
+                        "create",
+                        "--principal=cli-test",
+                        "--role=read",
+                        "--scope=usd:1-9,EUR",
+                        "--secret-file",
+                        secretFile)
+                .assertSuccess()
+                .parseLines()
+                .getFirst();
+
+        assertThat(token.path("scope").toString()).isEqualTo("[\"USD:1-9\",\"EUR\"]");
+        assertThat(token.has("token")).isFalse();
+        assertThat(secretFile).isNotEmptyFile();
+        assertThat(Files.getPosixFilePermissions(secretFile)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(runCommand("token", "list").parseLines()).contains(token);
+        runCommand("token", "revoke", token.path("id").asText()).assertSuccess();
+        assertThat(runCommand("token", "list").assertSuccess().parseLines()).doesNotContain(token);
+    }
+
+    @Test
+    void wrongArgumentsGetOneLineThatNamesTheCause() {
+        runCommand("balance", "USD-1").assertFailure("expected an account such as USD:1001");
+        runCommand("balance", "XXX:1").assertFailure("ledger 'XXX' does not exist");
+        runCommand("lookup", "USD", UUID.randomUUID()).assertFailure("was not found");
+        runCommand("submit", directory.resolve("absent.jsonl")).assertFailure("absent.jsonl does not exist");
+        runCommand("bench", "--rate=fast").assertFailure("--rate must be a number or max");
+        CommandRun.runCommand(directory, "verify").assertFailure("client.toml does not exist");
+    }
+
+    static String formatTransfer(UUID id, long payer, long payee, long amount) {
+        return """
+                {"id":"%s","legs":[{"ledger":"USD","account":%d,"amount":%d},{"ledger":"USD","account":%d,"amount":%d}]}""".formatted(id, payer, -amount, payee, amount);
+    }
+
+    private static List<String> getTexts(List<JsonNode> objects, String field) {
+        return objects.stream().map(object -> object.path(field).asText()).toList();
+    }
+
+    private Path writeFile(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "input", ".txt"), text);
+    }
+
+    private static CommandRun runCommand(Object... arguments) {
+        return CommandRun.runCommand(SharedCluster.getDirectory(), arguments);
+    }
+}
