@@ -6,6 +6,7 @@ import com.hexmoor.cli.cluster.ClusterCommand;
 import com.hexmoor.cli.cluster.InitCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
+import com.hexmoor.cli.cluster.RotateKeysCommand;
 import com.hexmoor.cli.cluster.StatusCommand;
 import com.hexmoor.cli.command.BalanceCommand;
 import com.hexmoor.cli.command.LogCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             InitCommand.class,
             ReplaceCommand.class,
+            RotateKeysCommand.class,
             NodeCommand.class,
             StatusCommand.class,
             AccountsCommand.class,

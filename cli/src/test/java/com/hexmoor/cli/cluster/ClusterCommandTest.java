@@ -48,7 +48,7 @@ class ClusterCommandTest {
             assertThat(runCommand(directory, "status").assertSucceeded())
                     .contains(
                             "USD has lost its majority",
-                            "ledger-0-0: accepts no connection",
+                            "ledger-0-0: does not answer: the connection failed",
                             "ledger-0-1: does not answer");
             runCommand(clientDirectory, "status").assertFailedWith("no gateway reports the status");
 

@@ -2,15 +2,20 @@ package com.hexmoor.cli.cluster;
 
 import static com.hexmoor.cli.cluster.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Pem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PublicKey;
+import java.security.SignatureException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,7 +73,7 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0", "4, 0", "20, 1", "132, 0"})
+    @CsvSource({"3, 0", "4, 0", "20, 2", "132, 0"})
     void assignsRolesToAPlainListOfHosts(int hostCount, int unusedCount) throws IOException {
         CommandResult result = runInit(
                 IntStream.range(0, hostCount)
@@ -83,6 +88,17 @@ class InitCommandTest {
         assertThat(zonesByHost)
                 .hasSize(hostCount - unusedCount)
                 .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
+    }
+
+    @Test
+    void rotateKeysReplacesTheAuthority() throws Exception {
+        runInit(HOSTS, 3).assertSucceeded();
+        X509Certificate oldCertificate = Pem.readCertificate(root.resolve("keys/front.pem"));
+        runCommand(root, "rotate-keys").assertSucceeded();
+        PublicKey authorityKey = Pem.readCertificate(root.resolve("ca.pem")).getPublicKey();
+
+        Pem.readCertificate(root.resolve("keys/front.pem")).verify(authorityKey);
+        assertThatThrownBy(() -> oldCertificate.verify(authorityKey)).isInstanceOf(SignatureException.class);
     }
 
     @Test

@@ -36,8 +36,7 @@ public final class ClusterInitializer {
         String token = TokenSecrets.createSecret(new SecureRandom());
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
-        CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
-        cluster.nodes().parallelStream().forEach(authority::issueNodeKey);
+        createKeys(files, cluster);
         String caFile = files.getAuthorityCertificateFile().getFileName().toString();
         ClusterFiles.writeSecret(
                 files.getClientFile(),
@@ -45,6 +44,12 @@ public final class ClusterInitializer {
                         + ClusterToml.quote(caFile) + "\n");
         ClusterToml.write(files.getClusterFile(), cluster);
         return cluster;
+    }
+
+    /** Writes a new authority and a key for every node. Nodes with these keys refuse all earlier ones. */
+    public static void createKeys(ClusterFiles files, ClusterConfig cluster) {
+        CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
+        cluster.nodes().parallelStream().forEach(authority::issueNodeKey);
     }
 
     /** Records the new address of a node, and issues its key. */

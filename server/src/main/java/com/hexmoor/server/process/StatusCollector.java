@@ -10,15 +10,17 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** Asks every node for its status over control links. */
 public final class StatusCollector {
-    /** Nodes that have not answered count as down once no other node has answered for this long. */
-    private static final long SILENCE_TIMEOUT_MILLIS = 1500;
+    private static final long FIRST_ANSWER_TIMEOUT_NANOS = 10_000_000_000L;
+    private static final long MIN_SILENCE_NANOS = 1_500_000_000;
+    private static final long MAX_SILENCE_NANOS = 5_000_000_000L;
 
     private StatusCollector() {}
 
@@ -39,20 +41,32 @@ public final class StatusCollector {
     static ClusterStatus collect(ClusterConfig cluster, ControlClient control) throws InterruptedException {
         ByteWriter request = new ByteWriter().writeByte(ControlProtocol.GET_STATUS);
         List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
-        var finished = new Semaphore(0);
+        BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
         for (NodeConfig node : cluster.nodes()) {
             CompletableFuture<NodeStatus> reply =
                     control.sendRequest(node.index(), request).thenApply(ControlProtocol::decodeStatus);
-            reply.whenComplete((_, _) -> finished.release());
+            reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);
         }
-        int remainingCount = replies.size();
-        while (remainingCount > 0 && finished.tryAcquire(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
-            remainingCount--;
-        }
+        waitForAnswers(successes, replies.size());
         return new ClusterStatus(cluster.nodes().stream()
                 .map(node -> createReport(cluster, node, replies.get(node.index())))
                 .toList());
+    }
+
+    /** Returns once all requests have ended, or after a silence that is long compared with the answers so far. */
+    private static void waitForAnswers(BlockingQueue<Boolean> successes, int requestCount) throws InterruptedException {
+        long startNanos = NodeLoop.getNanoTime();
+        long timeoutNanos = FIRST_ANSWER_TIMEOUT_NANOS;
+        for (int count = 0; count < requestCount; count++) {
+            Boolean isSuccess = successes.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+            if (isSuccess == null) {
+                return;
+            }
+            if (isSuccess) {
+                timeoutNanos = Math.clamp(NodeLoop.getNanoTime() - startNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+            }
+        }
     }
 
     private static ClusterStatus.NodeReport createReport(
@@ -60,7 +74,7 @@ public final class StatusCollector {
         Future.State state = reply.state();
         String problem = state == Future.State.RUNNING
                 ? "does not answer: it is paused, overloaded or cut off"
-                : "accepts no connection";
+                : "does not answer: the connection failed";
         boolean isUp = state == Future.State.SUCCESS;
         NodeStatus status = isUp ? reply.resultNow() : new NodeStatus(false, false, 0, List.of(), List.of(problem));
         List<ClusterStatus.ReplicaReport> replicas = status.replicas().stream()
