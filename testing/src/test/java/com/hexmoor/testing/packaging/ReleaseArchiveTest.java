@@ -73,7 +73,7 @@ class ReleaseArchiveTest {
                             classPath,
                             "Payment",
                             ".hexmoor/client.toml"))
-                    .contains("COMMITTED 30");
+                    .contains("committed 30");
         } finally {
             runProgram(release + "/bin/hexmoor", "cluster", "stop");
         }
