@@ -197,6 +197,19 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Reads one page of a statement. It fails with not_found if the account does not exist. */
     public CompletableFuture<StatementPage> readStatement(StatementQuery query) {
+        if (query.cursor() != null) {
+            return readStatementPage(query);
+        }
+        // A replica would have to search its whole history to learn that an account was never opened.
+        AccountKey key = query.account();
+        return readAccount(key.ledger(), key.account())
+                .thenCompose(account -> account.isPresent()
+                        ? readStatementPage(query)
+                        : CompletableFuture.failedFuture(
+                                new HexmoorException(ResultCode.NOT_FOUND, "account " + key + " does not exist")));
+    }
+
+    private CompletableFuture<StatementPage> readStatementPage(StatementQuery query) {
         return call(
                         Reply.Statement.class,
                         () -> new Request.ReadStatement(

@@ -19,7 +19,6 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,6 @@ final class JsonInput {
     static final int MAX_NESTING_DEPTH = 16;
 
     private static final int MAX_STRING_LENGTH = 1 << 20;
-    private static final Pattern INTEGER = Pattern.compile("-?[0-9]+");
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -210,7 +208,7 @@ final class JsonInput {
             return parser.getLongValue();
         }
         String text = parser.getText();
-        if (!INTEGER.matcher(text).matches()) {
+        if (!isInteger(text)) {
             throw new FieldException("expected an integer with no fraction or exponent, but found " + describeValue());
         }
         try {
@@ -218,6 +216,17 @@ final class JsonInput {
         } catch (NumberFormatException e) {
             throw new FieldException(Texts.quote(text) + " is outside the signed 64-bit range");
         }
+    }
+
+    /** Long.parseLong also accepts a plus sign and non-ASCII digits, and a regular expression is slow here. */
+    private static boolean isInteger(String text) {
+        int start = text.startsWith("-") ? 1 : 0;
+        for (int index = start; index < text.length(); index++) {
+            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+                return false;
+            }
+        }
+        return text.length() > start;
     }
 
     long readNonNegativeLong() throws IOException {

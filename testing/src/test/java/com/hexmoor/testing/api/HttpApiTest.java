@@ -207,6 +207,7 @@ class HttpApiTest {
             400 | GET   | /v1/ledgers/USD/transfers/x               | ``             | id must be
             404 | GET   | /v1/ledgers/XXX                           | ``             | ledger 'XXX' does not exist
             404 | GET   | /v1/ledgers/USD/accounts/999999999999     | ``             | does not exist
+            404 | GET   | /v1/ledgers/USD/accounts/99999999/entries | ``             | does not exist
             404 | GET   | /v2                                       | ``             | no route
             405 | GET   | /v1/transfers                             | ``             | only POST
             """)

@@ -15,10 +15,15 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.Role;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +104,26 @@ class JavaClientTest {
         assertThatThrownBy(() -> HexmoorClient.connect(untrusting))
                 .isInstanceOf(HexmoorException.class)
                 .hasMessageContaining("certif");
+    }
+
+    @Test
+    void refusesCertificateOfAnotherHost() throws IOException {
+        URI gateway = URI.create("tls://" + CONFIG.endpoints().getFirst());
+        try (var proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
+                var upstream = new Socket(gateway.getHost(), gateway.getPort());
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            threads.submit(() -> {
+                try (upstream;
+                        Socket downstream = proxy.accept()) {
+                    threads.submit(() -> upstream.getInputStream().transferTo(downstream.getOutputStream()));
+                    return downstream.getInputStream().transferTo(upstream.getOutputStream());
+                }
+            });
+            ClientConfig proxied = CONFIG.withEndpoints(List.of("127.0.0.2:" + proxy.getLocalPort()));
+
+            assertThatThrownBy(() -> HexmoorClient.connect(proxied).close())
+                    .hasMessageContaining("No subject alternative names matching");
+        }
     }
 
     @Test
