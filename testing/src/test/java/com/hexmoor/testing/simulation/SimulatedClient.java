@@ -141,9 +141,9 @@ final class SimulatedClient {
                         "exactly the valid operations are accepted",
                         call::toString);
                 call.finished = true;
-                long latencyMillis = (context.getScheduler().getNowNanos() - call.startNanos) / MILLISECOND;
                 context.getStatistics()
-                        .addCount("latency_ms.below_%06d".formatted(Long.highestOneBit(latencyMillis | 15) * 2), 1);
+                        .addSample(
+                                "latency_ms", (context.getScheduler().getNowNanos() - call.startNanos) / MILLISECOND);
                 context.fireTrigger(Trigger.ACKNOWLEDGEMENT, null);
                 return;
             }

@@ -111,7 +111,7 @@ final class Simulation {
         Statistics statistics = context.getStatistics();
         statistics.addCount("scenario." + scenario, 1);
         statistics.addCount("simulated.milliseconds", scheduler.getNowNanos() / MILLISECOND);
-        statistics.addCount("runs.events_below_%08d".formatted(Long.highestOneBit(scheduler.getEventCount()) * 2), 1);
+        statistics.addSample("events_per_run", scheduler.getEventCount());
         statistics.addCount("simulated.events", scheduler.getEventCount());
         context.getCluster().getLogEvents().forEach(event -> statistics.addCount("event." + event.name(), 1));
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
