@@ -3,17 +3,16 @@ package com.hexmoor.cli.verify;
 import static com.hexmoor.cli.verify.Fingerprints.appendValue;
 import static com.hexmoor.cli.verify.Fingerprints.mixBits;
 
+import com.hexmoor.protocol.codec.Outcome;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the first operation that named each (ledger, owner, id), in 24 bytes: a key fingerprint, a content
  * fingerprint, and the position and outcome. An independent hash picks the shard, so a key has 72 bits in all. Among
- * 500 million claims two keys collide with probability 3e-5, and a collision reports a false mismatch; it hides none.
+ * 500 million claims two keys collide with probability 3e-5, which would be reported as a false mismatch.
  */
 final class ClaimTable {
-    /** The owner of the claims on account numbers. No principal has this number. */
-    static final long ACCOUNT_OWNER = -1;
-
     private static final int SHARD_BITS = 8;
     private static final int CONTENT = 1;
     private static final int POSITION_AND_OUTCOME = 2;
@@ -21,46 +20,53 @@ final class ClaimTable {
 
     record Claim(long content, long position, int outcome) {}
 
-    private final @Nullable RecordTable[] shards = new RecordTable[1 << SHARD_BITS];
+    /** Two independent hashes of an owner and an id. */
+    record Id(long shardHash, long keyHash) {
+        static Id hashId(long owner, long idHigh, long idLow) {
+            return new Id(
+                    appendValue(mixBits(idLow) + owner, idHigh),
+                    appendValue(appendValue(mixBits(owner), idHigh), idLow));
+        }
 
+        /** An account number is claimed like an id, under an owner that is no principal. */
+        static Id hashAccount(long number) {
+            return hashId(-1, 0, number);
+        }
+
+        private long hashKey(int ledger) {
+            long key = keyHash + ledger * 0x9E3779B97F4A7C15L;
+            return key == 0 ? 1 : key;
+        }
+    }
+
+    private final RecordTable[] shards =
+            Stream.generate(() -> new RecordTable(3)).limit(1 << SHARD_BITS).toArray(RecordTable[]::new);
+
+    /** Returns the existing claim, or else null after adding one whose outcome is COMMITTED. */
     @Nullable
-    Claim findClaim(int ledger, long owner, long idHigh, long idLow) {
-        RecordTable shard = getShard(ledger, owner, idHigh, idLow);
-        int record = shard.findRecord(hashKey(ledger, owner, idHigh, idLow));
-        if (record == RecordTable.NOT_FOUND) {
-            return null;
-        }
+    Claim claimId(Id id, int ledger, long content, long position) {
+        RecordTable shard = getShard(id);
+        int record = shard.findOrInsertRecord(id.hashKey(ledger));
         long packed = shard.getField(record, POSITION_AND_OUTCOME);
-        return new Claim(shard.getField(record, CONTENT), packed >>> OUTCOME_BITS, (char) packed);
-    }
-
-    void addClaimIfAbsent(int ledger, long owner, long idHigh, long idLow, long content, long position, int outcome) {
-        RecordTable shard = getShard(ledger, owner, idHigh, idLow);
-        long key = hashKey(ledger, owner, idHigh, idLow);
-        if (shard.findRecord(key) == RecordTable.NOT_FOUND) {
-            int record = shard.insertRecord(key);
-            shard.setField(record, CONTENT, content);
-            shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
+        if (packed != 0) {
+            return new Claim(shard.getField(record, CONTENT), packed >>> OUTCOME_BITS, (char) packed);
         }
+        shard.setField(record, CONTENT, content);
+        shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | Outcome.COMMITTED);
+        return null;
     }
 
-    void prefetchClaim(int ledger, long owner, long idHigh, long idLow, Prefetcher prefetcher) {
-        getShard(ledger, owner, idHigh, idLow).prefetchRecord(hashKey(ledger, owner, idHigh, idLow), 3, prefetcher);
+    /** Replaces the outcome of the claim that was added at position. */
+    void setOutcome(Id id, int ledger, long position, int outcome) {
+        RecordTable shard = getShard(id);
+        shard.setField(shard.findRecord(id.hashKey(ledger)), POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
     }
 
-    private RecordTable getShard(int ledger, long owner, long idHigh, long idLow) {
-        long hash = appendValue(appendValue(mixBits(idLow), idHigh), owner << 20 | ledger);
-        int index = (int) (hash >>> (Long.SIZE - SHARD_BITS));
-        RecordTable shard = shards[index];
-        if (shard == null) {
-            shard = new RecordTable(3);
-            shards[index] = shard;
-        }
-        return shard;
+    void prefetchClaim(Id id, int ledger, Prefetcher prefetcher) {
+        getShard(id).prefetchRecord(id.hashKey(ledger), 3, prefetcher);
     }
 
-    private static long hashKey(int ledger, long owner, long idHigh, long idLow) {
-        long hash = appendValue(appendValue(mixBits(owner << 20 | ledger), idHigh), idLow);
-        return hash == 0 ? 1 : hash;
+    private RecordTable getShard(Id id) {
+        return shards[(int) (id.shardHash() >>> (Long.SIZE - SHARD_BITS))];
     }
 }

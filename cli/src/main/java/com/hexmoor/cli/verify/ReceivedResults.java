@@ -95,7 +95,7 @@ public final class ReceivedResults {
                 long position = repeatPairs[index];
                 int record = repeatsByPosition.findRecord(position);
                 if (record == RecordTable.NOT_FOUND) {
-                    record = repeatsByPosition.insertRecord(position);
+                    record = repeatsByPosition.findOrInsertRecord(position);
                     repeatsByPosition.setField(record, FINGERPRINT, repeatPairs[index + 1]);
                 } else if (repeatsByPosition.getField(record, FINGERPRINT) != repeatPairs[index + 1]) {
                     mismatches.addMismatch("position " + position + ": the client received two different results");

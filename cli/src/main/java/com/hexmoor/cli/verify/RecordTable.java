@@ -28,13 +28,16 @@ final class RecordTable {
         return fields[record] == key ? record : NOT_FOUND;
     }
 
-    /** Adds a record whose other fields are 0. The key must be absent. */
-    int insertRecord(long key) {
-        if (++size * 5L > capacity * 4L) {
+    /** Returns the record of key; the other fields of a new one are 0. */
+    int findOrInsertRecord(long key) {
+        if ((size + 1) * 5L > capacity * 4L) {
             growTable();
         }
         int record = probeForKey(key);
-        fields[record] = key;
+        if (fields[record] == 0) {
+            fields[record] = key;
+            size++;
+        }
         return record;
     }
 

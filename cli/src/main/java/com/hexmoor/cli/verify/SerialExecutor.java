@@ -1,6 +1,7 @@
 package com.hexmoor.cli.verify;
 
 import com.hexmoor.cli.verify.ClaimTable.Claim;
+import com.hexmoor.cli.verify.ClaimTable.Id;
 import com.hexmoor.cli.verify.SerialLedger.Account;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -71,12 +72,12 @@ public final class SerialExecutor {
     private void prefetchOperation(Operation operation, long principal) {
         if (operation.type != Operation.TRANSFER) {
             getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
-            claims.prefetchClaim(operation.ledger, ClaimTable.ACCOUNT_OWNER, 0, operation.account, prefetcher);
+            claims.prefetchClaim(Id.hashAccount(operation.account), operation.ledger, prefetcher);
             return;
         }
+        Id id = Id.hashId(principal, operation.idHigh, operation.idLow);
         for (int index = 0; index < operation.participantCount; index++) {
-            int ledger = operation.participants[index];
-            claims.prefetchClaim(ledger, principal, operation.idHigh, operation.idLow, prefetcher);
+            claims.prefetchClaim(id, operation.participants[index], prefetcher);
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg], prefetcher);
@@ -97,41 +98,46 @@ public final class SerialExecutor {
 
     private int openAccount(Operation open) {
         long content = Fingerprints.hashContent(open);
-        Claim claim = claims.findClaim(open.ledger, ClaimTable.ACCOUNT_OWNER, 0, open.account);
+        Claim claim = claims.claimId(Id.hashAccount(open.account), open.ledger, content, lastPosition);
         if (claim != null) {
             return claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
         }
         getLedger(open.ledger).openAccount(open.account, open.openingBalance, open.overdraftLimit, open.state);
-        claims.addClaimIfAbsent(
-                open.ledger, ClaimTable.ACCOUNT_OWNER, 0, open.account, content, lastPosition, Outcome.COMMITTED);
         return Outcome.COMMITTED;
     }
 
     private int executeWithId(Operation operation, long principal) {
-        long content = Fingerprints.hashContent(operation);
-        int outcome = checkId(operation, principal, content);
-        if (outcome == Outcome.UNDECIDED) {
-            outcome = operation.type == Operation.TRANSFER ? executeTransfer(operation) : updateAccount(operation);
+        Id id = Id.hashId(principal, operation.idHigh, operation.idLow);
+        int outcome = claimId(id, operation);
+        if (outcome != Outcome.UNDECIDED) {
+            return outcome;
         }
-        for (int index = 0; index < operation.participantCount; index++) {
-            int ledger = operation.participants[index];
-            claims.addClaimIfAbsent(
-                    ledger, principal, operation.idHigh, operation.idLow, content, lastPosition, outcome);
+        outcome = operation.type == Operation.TRANSFER ? executeTransfer(operation) : updateAccount(operation);
+        if (outcome != Outcome.COMMITTED) {
+            for (int index = 0; index < operation.participantCount; index++) {
+                claims.setOutcome(id, operation.participants[index], lastPosition, outcome);
+            }
         }
         return outcome;
     }
 
-    /** Returns UNDECIDED if no participating ledger has seen the id. */
-    private int checkId(Operation operation, long principal, long content) {
+    /**
+     * Claims id on each participating ledger where it is free, and returns UNDECIDED if it was free on all. The outcome
+     * in a conflicting operation's claims is never read, because each repeat of that operation conflicts again.
+     */
+    private int claimId(Id id, Operation operation) {
+        long content = Fingerprints.hashContent(operation);
         Claim original = null;
+        boolean hasConflict = false;
         for (int index = 0; index < operation.participantCount; index++) {
-            Claim claim = claims.findClaim(operation.participants[index], principal, operation.idHigh, operation.idLow);
+            Claim claim = claims.claimId(id, operation.participants[index], content, lastPosition);
             if (claim != null) {
-                if (claim.content() != content) {
-                    return Outcome.ID_CONFLICT;
-                }
                 original = claim;
+                hasConflict |= claim.content() != content;
             }
+        }
+        if (hasConflict) {
+            return Outcome.ID_CONFLICT;
         }
         return original == null ? Outcome.UNDECIDED : repeatOutcome(original);
     }

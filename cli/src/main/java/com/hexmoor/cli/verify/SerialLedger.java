@@ -49,7 +49,7 @@ public final class SerialLedger {
     }
 
     void openAccount(long number, long openingBalance, long overdraftLimit, int state) {
-        accounts.setField(accounts.insertRecord(toKey(number)), BALANCE, openingBalance);
+        accounts.setField(accounts.findOrInsertRecord(toKey(number)), BALANCE, openingBalance);
         setTerms(number, overdraftLimit, state);
         issued = issued.add(BigInteger.valueOf(openingBalance));
     }
