@@ -28,6 +28,7 @@ public final class ReplicaQueries {
     private final DecidedHistory history;
     private final SnapshotQueries snapshots;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
+    private final TailFilters tailFilters = new TailFilters();
     private final HistoryRecord record = new HistoryRecord();
     private long nextCheckNanos;
     private long nextProgressNanos;
@@ -117,7 +118,8 @@ public final class ReplicaQueries {
                         pending,
                         decidedPosition,
                         queues.statementQueue,
-                        scanner -> new StatementReader(scanner, ledger, statement, decidedPosition).readPage());
+                        scanner -> new StatementReader(scanner, tailFilters, ledger, statement, decidedPosition)
+                                .readPage());
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
                 answerInBackground(

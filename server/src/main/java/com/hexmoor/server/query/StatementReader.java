@@ -13,13 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads one page of a statement: full segments through their summaries, and the rest by scanning. */
+/** Reads one page of a statement: full segments through their summaries, and the rest through filters. */
 final class StatementReader {
     // A page ends early at these limits, so that its time is bounded however long the history is.
     private static final int MAX_BUILT_SUMMARIES = 8;
     private static final int MAX_READ_SUMMARIES = 16_384;
 
     private final HistoryScanner scanner;
+    private final TailFilters tailFilters;
     private final int ledger;
     private final Query.Statement query;
     private final long readPosition;
@@ -33,8 +34,10 @@ final class StatementReader {
     private int builtSummaryCount;
 
     /** Every operation through readPosition must be decided and written. */
-    StatementReader(HistoryScanner scanner, int ledger, Query.Statement query, long readPosition) {
+    StatementReader(
+            HistoryScanner scanner, TailFilters tailFilters, int ledger, Query.Statement query, long readPosition) {
         this.scanner = scanner;
+        this.tailFilters = tailFilters;
         this.ledger = ledger;
         this.query = query;
         this.readPosition = readPosition;
@@ -61,8 +64,10 @@ final class StatementReader {
         } else if (!isFinished()) {
             scanner.seekSegment(summarizedCount);
         }
-        while (!isFinished() && scanner.next() && scanner.record.position <= readPosition) {
-            applyRecord(scanner.record);
+        tailFilters.removeFiltersBefore(summarizedCount * segmentBytes);
+        boolean hasRecords = true;
+        while (hasRecords) {
+            hasRecords = readTailChunk();
         }
         if (!isOpened && !hasMore) {
             return new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist");
@@ -86,7 +91,7 @@ final class StatementReader {
             for (long location = segment * scanner.getSegmentBytes(); offsetDeltas.hasRemaining() && !isFinished(); ) {
                 location += offsetDeltas.readVarint();
                 scanner.seekRecord(location);
-                if (location >= startLocation && scanner.next()) {
+                if (location >= startLocation && scanner.next() && decoder.decodeIfApplied(scanner.record)) {
                     applyRecord(scanner.record);
                 }
             }
@@ -112,8 +117,37 @@ final class StatementReader {
         }
     }
 
+    /** Reads or skips the rest of the scanner's chunk, and returns whether to continue. */
+    private boolean readTailChunk() {
+        long startLocation = scanner.getNextLocation();
+        TailFilters.Filter known = tailFilters.findFilter(startLocation);
+        if (known != null && !known.mayContain(query.account())) {
+            scanner.seekRecord(known.endLocation);
+            return !isFinished();
+        }
+        int chunkBytes = TailFilters.getChunkBytes(scanner.getSegmentBytes());
+        TailFilters.Filter built = known == null ? new TailFilters.Filter(startLocation, chunkBytes) : null;
+        long endLocation = (startLocation / chunkBytes + 1) * chunkBytes;
+        while (scanner.getNextLocation() < endLocation) {
+            if (isFinished() || !scanner.next() || scanner.record.position > readPosition) {
+                return false;
+            }
+            if (decoder.decodeIfApplied(scanner.record)) {
+                applyRecord(scanner.record);
+                if (built != null) {
+                    built.addOperation(decoder.operation, ledger);
+                }
+            }
+        }
+        if (built != null) {
+            tailFilters.addFilter(built, scanner.getNextLocation());
+        }
+        return true;
+    }
+
+    /** Applies the record that the decoder holds. */
     private void applyRecord(HistoryRecord record) {
-        if (record.position <= position || !decoder.decodeIfApplied(record)) {
+        if (record.position <= position) {
             return;
         }
         Operation operation = decoder.operation;
