@@ -131,11 +131,6 @@ final class ClientConnections {
             output.endConnection(connection, ErrorCode.UNSUPPORTED_VERSION, message);
             return;
         }
-        if (connections.size() > settings.maxConnections()) {
-            String message = "the gateway has its limit of " + settings.maxConnections() + " connections";
-            output.endConnection(connection, ErrorCode.OVERLOADED, message);
-            return;
-        }
         String hash = TokenSecrets.hashSecret(hello.token());
         if (!acceptToken(connection, hash)) {
             // The token may have just been created elsewhere. The leader's table precedes its answer to this request.

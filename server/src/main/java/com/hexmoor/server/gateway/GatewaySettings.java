@@ -35,7 +35,6 @@ record GatewaySettings(
         long maxUnplacedBytes,
         long maxBalanceItems,
         int maxQueries,
-        int maxConnections,
         long maxClientQueuedBytes,
         long maxBufferedBytes) {
     static final long NANOS_PER_MILLI = 1_000_000;
@@ -60,7 +59,6 @@ record GatewaySettings(
                 settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
                 settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),
                 settings.getInt("gateway_max_queries", 2048),
-                settings.getInt("gateway_max_connections", 50_000),
                 settings.getLong("gateway_max_client_queued_bytes", Math.min(memoryBytes / 8, 64 << 20)),
                 settings.getLong("gateway_max_buffered_bytes", memoryBytes / 4));
     }

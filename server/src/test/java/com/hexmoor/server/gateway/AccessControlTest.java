@@ -27,7 +27,7 @@ class AccessControlTest {
     private final GatewayFixture fixture = GatewayFixture.startCluster(Map.of());
 
     @Test
-    void unknownTokenIsTurnedAwayAndItsFramesAreDiscarded() {
+    void unknownTokenIsRefusedAndItsFramesAreDiscarded() {
         FrameClient client = fixture.connectClient(0, "wrong");
         client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 10));
 

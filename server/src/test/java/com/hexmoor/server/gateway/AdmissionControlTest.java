@@ -68,7 +68,7 @@ class AdmissionControlTest {
     }
 
     @Test
-    void overloadSparesOtherLedgersAndLightConnections() {
+    void overloadRefusesNothingOnOtherLedgersOrLightConnections() {
         FrameClient light = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
         sendLoad(2 * CAPACITY, 2000);
         var otherLedgerNumbers = new ArrayList<Long>();

@@ -1,5 +1,7 @@
 package com.hexmoor.server.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -16,31 +18,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Measures the time and allocation of a gateway's node thread per operation, without sockets and TLS. The gateway runs
- * in the simulator with real sequencers, and each outcome arrives from all three relays. Arguments: the number of
- * connections, and how many of them send a frame each simulated millisecond.
+ * in the simulator with real sequencers, and each outcome arrives from all three relays. It runs only when named:
+ * {@code bin/test -pl server -am -Dtest=GatewayBenchmark}. The simulated disks need about 4 GiB of heap.
  */
-final class GatewayBenchmark implements Node {
+class GatewayBenchmark {
     private static final int OPERATIONS_PER_MILLI = 2000;
+    private static final int ROUND_COUNT = 8;
     private static final int ROUND_MILLIS = 400;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private final GatewayNode gateway;
-    private long busyNanos;
-    private long allocatedBytes;
-
-    private GatewayBenchmark(NodeRuntime runtime) {
-        gateway = new GatewayNode(runtime);
-    }
-
-    public static void main(String[] arguments) {
-        int connectionCount = Integer.parseInt(arguments[0]);
-        int framesPerMilli = Integer.parseInt(arguments[1]);
-        var fixture = GatewayFixture.startWithScriptedRelays(Map.of(), GatewayBenchmark::new);
+    @ParameterizedTest
+    @CsvSource({"8, 8", "10000, 200"})
+    void measureGateway(int connectionCount, int framesPerMilli) {
+        var fixture = GatewayFixture.startWithScriptedRelays(Map.of(), MeasuredNode::new);
         SimulatedProcess process = fixture.getGateway(0);
-        var measured = (GatewayBenchmark) process.getNode();
+        var measured = (MeasuredNode) process.getNode();
         var out = new ByteWriter();
         new Hello(GatewayFixture.ADMIN_SECRET).encode(out);
         List<Link> links = Stream.generate(() -> fixture.cluster
@@ -50,7 +47,7 @@ final class GatewayBenchmark implements Node {
                 .toList();
         links.forEach(link -> link.send(out));
         var random = new SplittableRandom(1);
-        for (int round = 0; round < 8; round++) {
+        for (int round = 0; round < ROUND_COUNT; round++) {
             measured.busyNanos = 0;
             measured.allocatedBytes = 0;
             double startCount = process.sumMetric("hexmoor_gateway_outcomes_total");
@@ -66,6 +63,9 @@ final class GatewayBenchmark implements Node {
                     "%.0f operations: %.0f ns and %.0f allocated bytes each%n",
                     operationCount, measured.busyNanos / operationCount, measured.allocatedBytes / operationCount);
         }
+        fixture.runForMillis(100);
+        assertThat(process.sumMetric("hexmoor_gateway_outcomes_total"))
+                .isEqualTo(ROUND_COUNT * ROUND_MILLIS * OPERATIONS_PER_MILLI);
     }
 
     /** 15% of the transfers have six legs on three ledgers. */
@@ -83,38 +83,48 @@ final class GatewayBenchmark implements Node {
         }
     }
 
-    @Override
-    public void onMessage(Link link, ByteReader message) {
-        startMeasurement();
-        gateway.onMessage(link, message);
-        stopMeasurement();
-    }
+    private static final class MeasuredNode implements Node {
+        private final GatewayNode gateway;
+        private long busyNanos;
+        private long allocatedBytes;
 
-    @Override
-    public long doWork(long nowNanos) {
-        startMeasurement();
-        long deadlineNanos = gateway.doWork(nowNanos);
-        stopMeasurement();
-        return deadlineNanos;
-    }
+        MeasuredNode(NodeRuntime runtime) {
+            gateway = new GatewayNode(runtime);
+        }
 
-    @Override
-    public void onClosed(Link link) {
-        gateway.onClosed(link);
-    }
+        @Override
+        public void onMessage(Link link, ByteReader message) {
+            startMeasurement();
+            gateway.onMessage(link, message);
+            stopMeasurement();
+        }
 
-    @Override
-    public NodeStatus getStatus() {
-        return gateway.getStatus();
-    }
+        @Override
+        public long doWork(long nowNanos) {
+            startMeasurement();
+            long deadlineNanos = gateway.doWork(nowNanos);
+            stopMeasurement();
+            return deadlineNanos;
+        }
 
-    private void startMeasurement() {
-        allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
-        busyNanos -= System.nanoTime();
-    }
+        @Override
+        public void onClosed(Link link) {
+            gateway.onClosed(link);
+        }
 
-    private void stopMeasurement() {
-        busyNanos += System.nanoTime();
-        allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+        @Override
+        public NodeStatus getStatus() {
+            return gateway.getStatus();
+        }
+
+        private void startMeasurement() {
+            allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+            busyNanos -= System.nanoTime();
+        }
+
+        private void stopMeasurement() {
+            busyNanos += System.nanoTime();
+            allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+        }
     }
 }
