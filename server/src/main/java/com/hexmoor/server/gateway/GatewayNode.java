@@ -74,12 +74,12 @@ public final class GatewayNode implements Node {
             return;
         }
         switch (type) {
-            case MessageType.RESULTS -> ResultStream.decode(message, events);
+            case MessageType.RESULTS -> events.handleResults(message);
             case MessageType.HEALTH -> relayViews.onHealth(link, ClusterHealth.decode(message));
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 message.readVarint();
-                ResultStream.decode(message, events);
+                events.handleResults(message);
             }
             default -> throw new MalformedDataException("a gateway does not handle message type=" + type);
         }
@@ -149,6 +149,13 @@ public final class GatewayNode implements Node {
 
     /** Receives what the sequencer leader, the relays and the replicas report. */
     private final class Events implements SequencerClient.Listener, ResultStream.Handler {
+        private long messageNanos;
+
+        void handleResults(ByteReader message) {
+            messageNanos = runtime.getNanoTime();
+            ResultStream.decode(message, this);
+        }
+
         @Override
         public void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis) {
             tracker.onPlacement(sequenceNumber, firstPosition, timeMillis);
@@ -166,7 +173,7 @@ public final class GatewayNode implements Node {
 
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-            tracker.onOutcome(position, outcome, originalPosition, originalTimeMillis);
+            tracker.onOutcome(position, outcome, originalPosition, originalTimeMillis, messageNanos);
         }
 
         @Override

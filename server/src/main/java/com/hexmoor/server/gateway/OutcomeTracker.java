@@ -22,6 +22,7 @@ final class OutcomeTracker {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeFetcher fetcher;
+    private final LatencyHistogram latencies;
 
     /** By sequence number. */
     private final TreeMap<Long, TrackedChunk> unplacedChunks = new TreeMap<>();
@@ -46,6 +47,7 @@ final class OutcomeTracker {
         this.admission = admission;
         this.output = output;
         this.fetcher = fetcher;
+        latencies = new LatencyHistogram(runtime);
     }
 
     /** Returns the highest position of a placed chunk, which is committed. */
@@ -70,7 +72,7 @@ final class OutcomeTracker {
         placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
     }
 
-    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
         if (recentIndex >= placedChunks.size() || !placedChunks.get(recentIndex).containsPosition(position)) {
             int floorIndex = findFloorIndex(position);
             if (floorIndex < 0 || !placedChunks.get(floorIndex).containsPosition(position)) {
@@ -85,6 +87,7 @@ final class OutcomeTracker {
         }
         Submission submission = chunk.removeEntry(index);
         admission.releaseOperation(submission.connection());
+        latencies.recordLatency(nowNanos - submission.arrivalNanos());
         boolean isDuplicate = Outcome.isDuplicate(outcome);
         output.addOutcome(
                 submission.connection(),
@@ -147,8 +150,9 @@ final class OutcomeTracker {
             if (submission == null) {
                 continue;
             }
-            if (nowNanos < submission.deadlineNanos() && submission.connection().isOpen()) {
-                chunk.earliestDeadlineNanos = Math.min(chunk.earliestDeadlineNanos, submission.deadlineNanos());
+            if (nowNanos < submission.getDeadlineNanos()
+                    && submission.connection().isOpen()) {
+                chunk.earliestDeadlineNanos = Math.min(chunk.earliestDeadlineNanos, submission.getDeadlineNanos());
                 continue;
             }
             if (timeout == null || timeoutMillis != submission.timeoutMillis()) {

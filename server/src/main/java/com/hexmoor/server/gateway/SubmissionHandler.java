@@ -57,8 +57,7 @@ final class SubmissionHandler {
         long firstNumber = frame.readVarint();
         int timeoutMillis = frame.readVarintAsInt();
         checkFraming(frame, firstNumber);
-        long deadlineNanos = Submission.computeDeadline(runtime.getNanoTime(), timeoutMillis);
-        var submission = new Submission(connection, firstNumber, timeoutMillis, deadlineNanos);
+        var submission = new Submission(connection, firstNumber, runtime.getNanoTime(), timeoutMillis);
         Token token = connection.getToken();
         for (int itemIndex = 0; frame.hasRemaining(); itemIndex++) {
             int length = frame.readCount();

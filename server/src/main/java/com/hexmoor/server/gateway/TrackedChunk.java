@@ -141,7 +141,7 @@ final class TrackedChunk {
                     | (long) ledgers[0] << FIELD_BITS
                     | (long) ledgers[last] << (2 * FIELD_BITS)
                     | (long) ledgers[last / 2] << (3 * FIELD_BITS);
-            earliestDeadlineNanos = Math.min(earliestDeadlineNanos, submission.deadlineNanos());
+            earliestDeadlineNanos = Math.min(earliestDeadlineNanos, submission.getDeadlineNanos());
         }
 
         TrackedChunk buildChunk(long sequenceNumber) {

@@ -164,6 +164,8 @@ class AdmissionControlTest {
 
         assertThat(fixture.relays.getFirst().chunkCount).isBetween(50L, 110L);
         assertThat(client.resultFrameCount).isLessThan(120);
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_latency_seconds_count"))
+                .isEqualTo(2000);
     }
 
     private void sendLoad(int operationsPerMilli, int durationMillis) {
