@@ -24,6 +24,7 @@ import java.util.Map;
 public final class QueryBenchmark {
     private static final int LEDGER = 0;
     private static final int SAMPLE_COUNT = 1000;
+    private static final int REPEAT_COUNT = 100;
     private static final int STATEMENT_LIMIT = 1000;
     private static final int MAX_STATEMENT_PAGES = 200;
 
@@ -57,7 +58,10 @@ public final class QueryBenchmark {
         long busiestAccount = Collections.max(countsByAccount.entrySet(), Map.Entry.comparingByValue())
                 .getKey();
         measureStatement("quiet account", quietAccount, 0);
-        measureStatement("quiet account again", quietAccount, 0);
+        for (int count = 0; count < REPEAT_COUNT; count++) {
+            sendRequest(createStatementRequest(quietAccount, 0, ""), Reply.Statement.class);
+        }
+        printTimes("first page of that statement again");
         measureStatement("busiest account", busiestAccount, 0);
         measureStatement("busiest account, recent", busiestAccount, samples.get(samples.size() * 99 / 100).timeMillis);
     }
@@ -118,9 +122,8 @@ public final class QueryBenchmark {
         var entries = new ArrayList<Reply.Entry>();
         String cursor = "";
         do {
-            var request = new Request.ReadStatement(
-                    Request.LATEST, LEDGER, account, fromTimeMillis, Long.MAX_VALUE, cursor, STATEMENT_LIMIT);
-            Reply.Statement page = sendRequest(request, Reply.Statement.class);
+            Reply.Statement page =
+                    sendRequest(createStatementRequest(account, fromTimeMillis, cursor), Reply.Statement.class);
             entries.addAll(page.entries());
             cursor = page.nextCursor();
         } while (!cursor.isEmpty() && requestNanos.size() < MAX_STATEMENT_PAGES);
@@ -133,6 +136,11 @@ public final class QueryBenchmark {
                     balances.accounts().getFirst().balance());
         }
         printTimes("statement of " + name + " (" + entries.size() + " entries)");
+    }
+
+    private Request createStatementRequest(long account, long fromTimeMillis, String cursor) {
+        return new Request.ReadStatement(
+                endPosition, LEDGER, account, fromTimeMillis, Long.MAX_VALUE, cursor, STATEMENT_LIMIT);
     }
 
     private <T extends Reply> T sendRequest(Request request, Class<T> replyType) {
