@@ -41,20 +41,12 @@ final class JvmOptions {
         double share = estimateWeight(node) / totalWeight;
         boolean isDedicated = share > 0.999;
         long heapMebibytes = cluster.settings().getLong("heap_mebibytes", selectHeapBytes(node, share) / MEBIBYTE);
-        long youngMebibytes = Math.clamp(heapMebibytes / 8, 16, 384);
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
-                "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
-                "-XX:MaxNewSize=" + youngMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters live in a mapped file, so a busy disk can stall a safepoint.
                 "-XX:-UsePerfData"));
-        // The dependency graph relinks pooled objects, which G1's write barrier makes twice as slow. These roles
-        // allocate little, and the other zones answer during a pause.
-        options.addAll(
-                node.role().hostsReplicas() || node.role() == Role.RELAY
-                        ? List.of("-XX:+UseParallelGC")
-                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+        options.addAll(selectCollector(node, heapMebibytes, isDedicated));
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }
@@ -62,6 +54,24 @@ final class JvmOptions {
             options.add("-XX:ActiveProcessorCount=" + selectCoreCount(node, share));
         }
         return options;
+    }
+
+    private List<String> selectCollector(NodeConfig node, long heapMebibytes, boolean isDedicated) {
+        if (!node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1) {
+            // Every client sees a pause of a gateway or of the leader. The first touch of a page is a pause too.
+            long workingMebibytes = Math.min(heapMebibytes, isDedicated ? 1024 : 256);
+            return List.of(
+                    "-XX:+UseZGC",
+                    "-Xms" + workingMebibytes + "m",
+                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 1024) + "m",
+                    isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+        }
+        // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
+        long youngMebibytes = Math.clamp(heapMebibytes / 8, 16, 192);
+        return List.of(
+                "-XX:+UseParallelGC",
+                "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
+                "-Xmn" + youngMebibytes + "m");
     }
 
     /** The rest of the memory is for the page cache, which serves history and index reads. */

@@ -72,6 +72,23 @@ public final class ByteReader {
     }
 
     public long readVarint() {
+        // Up to eight bytes are decoded without branching on the length, which is random for accounts and amounts.
+        if (offset <= bytes.length - Long.BYTES) {
+            long word = Bytes.getLong(bytes, offset);
+            long lastBytes = ~word & 0x8080808080808080L;
+            int end = offset + (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+            if (lastBytes != 0 && end <= limit) {
+                offset = end;
+                word &= (lastBytes ^ (lastBytes - 1)) & 0x7F7F7F7F7F7F7F7FL;
+                word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+                word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
+                return (word & 0x0FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
+            }
+        }
+        return readVarintByBytes();
+    }
+
+    private long readVarintByBytes() {
         int next = readByte();
         long value = next & 0x7F;
         for (int shift = 7; next >= 0x80; shift += 7) {

@@ -72,6 +72,20 @@ public final class ByteWriter {
     /** Writes value as an unsigned varint. */
     public ByteWriter writeVarint(long value) {
         ensureSpace(10);
+        if (value >>> 56 != 0) {
+            return writeVarintByBytes(value);
+        }
+        // Spreads 7 bits to each byte without branching on the length.
+        long word = (value & 0x0FFFFFFFL) | (value << 4 & 0x0FFFFFFF00000000L);
+        word = (word & 0x00003FFF00003FFFL) | (word << 2 & 0x3FFF00003FFF0000L);
+        word = (word & 0x007F007F007F007FL) | (word << 1 & 0x7F007F007F007F00L);
+        int lastByteShift = (63 - Long.numberOfLeadingZeros(word | 1)) & ~7;
+        Bytes.putLong(bytes, length, word | (0x8080808080808080L & ((1L << lastByteShift) - 1)));
+        length += (lastByteShift >>> 3) + 1;
+        return this;
+    }
+
+    private ByteWriter writeVarintByBytes(long value) {
         byte[] target = bytes;
         int offset = length;
         long remaining = value;

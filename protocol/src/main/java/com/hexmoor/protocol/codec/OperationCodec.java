@@ -81,13 +81,7 @@ public final class OperationCodec {
 
     /** Returns the counts of an operation's participants, legs and conditions, packed into an int. */
     public static int getShape(Operation operation) {
-        return packShape(operation.participantCount, operation.legCount, operation.conditionCount);
-    }
-
-    /** Reads the shape of a transfer on several ledgers, directly after {@link #decodeParticipants}. */
-    public static int decodeShape(ByteReader in, int participantCount) {
-        in.skip(2 * Long.BYTES);
-        return packShape(participantCount, in.readByte(), in.readByte() & CONDITION_COUNT_MASK);
+        return operation.participantCount | operation.legCount << 6 | operation.conditionCount << 13;
     }
 
     public static int getParticipantCount(int shape) {
@@ -100,10 +94,6 @@ public final class OperationCodec {
 
     public static int getConditionCount(int shape) {
         return shape >> 13;
-    }
-
-    private static int packShape(int participantCount, int legCount, int conditionCount) {
-        return participantCount | legCount << 6 | conditionCount << 13;
     }
 
     private static void decodeAdministration(int tag, int ledger, ByteReader in, Operation operation) {

@@ -25,7 +25,7 @@ public final class Decision {
     /** The reads of this node's own queues, in the encoding of a reads record. */
     public final ByteWriter ownReads = new ByteWriter(32);
 
-    /** On a replica: the record's location in the history. */
+    /** Where the operation's record is: in a replica's history, or in a relay's window. */
     public long location;
 
     /** On a replica: when to start asking other replicas for the outcome. */
@@ -110,13 +110,12 @@ public final class Decision {
         participantCount = count;
     }
 
-    public boolean hasEntries() {
-        return firstEntry != null;
+    public void markReadsPublished() {
+        publishedReadBytes = ownReads.getLength();
     }
 
-    /** Returns whether this node's own queues contributed a read, or the outcome came from elsewhere. */
-    public boolean usedOwnReadsOrOutcome() {
-        return knownOutcome != Outcome.UNDECIDED || !ownReads.isEmpty();
+    public boolean hasEntries() {
+        return firstEntry != null;
     }
 
     public @Nullable Decision getNewer() {

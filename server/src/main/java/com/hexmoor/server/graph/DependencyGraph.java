@@ -107,6 +107,14 @@ public final class DependencyGraph {
         markReady(decision);
     }
 
+    /** Adds every read that decision lacks, given the smallest of them. */
+    public void addRemainingReads(Decision decision, long tightestRead) {
+        decision.pendingLow = 0;
+        decision.pendingHigh = 0;
+        decision.addRead(Rank.ACCOUNT, tightestRead);
+        markReady(decision);
+    }
+
     /** Decides an operation by an outcome that was computed elsewhere. */
     public void addOutcome(Decision decision, int outcome) {
         decision.knownOutcome = outcome;

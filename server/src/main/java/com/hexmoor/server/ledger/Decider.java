@@ -77,6 +77,7 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
             graph.addOwnRead(decision, Rank.SHAPE, operation.shape);
         }
         graph.addOwnRead(decision, operation.idRank, LegRead.PASSED);
+        long tightestRead = operation.expired ? EXPIRED_READ : Long.MAX_VALUE;
         if (operation.expired) {
             graph.addOwnRead(decision, Rank.EXPIRY, EXPIRED_READ);
         }
@@ -92,6 +93,14 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
             if (check.read != LegRead.UNSETTLED) {
                 graph.addOwnRead(decision, check.rank, check.read);
             }
+            tightestRead = check.read == LegRead.PASSED ? tightestRead : Math.min(tightestRead, check.read);
+        }
+        if (operation.multiLedger && tightestRead >= 0) {
+            results.addPassed(
+                    operation.position,
+                    operation.idRank,
+                    tightestRead == Long.MAX_VALUE ? LegRead.PASSED : tightestRead);
+            decision.markReadsPublished();
         }
     }
 
@@ -179,6 +188,14 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         Decision decision = graph.findDecision(position);
         if (decision != null && decision.originalPosition == 0) {
             graph.addRemoteReads(decision, bytes, offset, length);
+        }
+    }
+
+    @Override
+    public void onPassed(long position, int participantIndex, long tightestRead) {
+        Decision decision = graph.findDecision(position);
+        if (decision != null) {
+            graph.addRemainingReads(decision, tightestRead);
         }
     }
 

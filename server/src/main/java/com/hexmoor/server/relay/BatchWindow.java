@@ -23,6 +23,7 @@ final class BatchWindow {
 
     private final TreeMap<Long, Long> receivedNanosByStart = new TreeMap<>();
     private long nextRingOffset;
+    private long firstIntactOffset;
     private long nextSampleNanos;
     private LogCursor head;
 
@@ -39,8 +40,8 @@ final class BatchWindow {
         return batches.isEmpty() ? head.position() : batches.firstKey();
     }
 
-    /** Adds batch, whose encoding is byteCount bytes at offset. */
-    void add(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
+    /** Adds batch, whose encoding is byteCount bytes at offset, and returns the ring offset of its copy. */
+    long add(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
         int spaceToEnd = ring.length - (int) (nextRingOffset % ring.length);
         long ringOffset = nextRingOffset + (byteCount > spaceToEnd ? spaceToEnd : 0);
         nextRingOffset = ringOffset + byteCount;
@@ -50,6 +51,8 @@ final class BatchWindow {
         }
         if (byteCount <= ring.length) {
             System.arraycopy(bytes, offset, ring, (int) (ringOffset % ring.length), byteCount);
+        } else {
+            firstIntactOffset = nextRingOffset;
         }
         head = batch.end();
         if (nowNanos >= nextSampleNanos) {
@@ -59,6 +62,17 @@ final class BatchWindow {
                 receivedNanosByStart.pollFirstEntry();
             }
         }
+        return ringOffset;
+    }
+
+    /** Points reader at the bytes from ringOffset on, and returns false if they have been overwritten. */
+    boolean findBytes(long ringOffset, ByteReader reader) {
+        if (ringOffset < firstIntactOffset || nextRingOffset - ringOffset > ring.length) {
+            return false;
+        }
+        int offset = (int) (ringOffset % ring.length);
+        reader.wrap(ring, offset, ring.length - offset);
+        return true;
     }
 
     /** Returns the retained batch that starts at cursor. */

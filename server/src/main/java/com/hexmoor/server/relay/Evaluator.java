@@ -1,6 +1,7 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
@@ -8,7 +9,9 @@ import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.Entry;
+import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.QueuePool;
+import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ResultStream;
@@ -23,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * from the replicas directly.
  */
 final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler, QueuePool.Owner {
-    /** In the outcome ring: undecided, with a decision in the graph. */
-    private static final short IN_GRAPH = -1;
+    /** In the state ring: undecided, with a decision in the graph. Lower values name an entry of merges. */
+    private static final int IN_GRAPH = -1;
 
     final DependencyGraph graph;
 
@@ -37,11 +40,18 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     private final Gateways gateways;
     private final boolean evaluates;
     private final QueuePool queues = new QueuePool(Scheduling.DEFERRED, this);
-    private final short[] outcomes;
+    private final BatchWindow window;
+    private final ReadMerges merges;
+
+    /** By position: an outcome, UNDECIDED, IN_GRAPH, or a merge. */
+    private final int[] states;
+
     private final short[] gatewaySlots;
     private final int mask;
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
     private final ByteReader reader = new ByteReader();
+    private final Operation operation = new Operation();
+    private final ByteWriter expandedReads = new ByteWriter();
 
     /** The window is the positions above this one. */
     private long floorPosition;
@@ -49,25 +59,28 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     /** The chains of the publication being applied; null while another relay's outcomes are. */
     private @Nullable Long2ObjectHashMap<AccountQueue> chains;
 
-    Evaluator(Feeds feeds, Gateways gateways, int windowPositions, long startPosition, boolean evaluates) {
+    Evaluator(Feeds feeds, Gateways gateways, BatchWindow window, int windowPositions, boolean evaluates) {
+        this.window = window;
+        merges = new ReadMerges(windowPositions / 4);
         this.feeds = feeds;
         this.gateways = gateways;
         this.evaluates = evaluates;
         graph = new DependencyGraph(List.of(queues), false, this);
-        outcomes = new short[windowPositions];
+        states = new int[windowPositions];
         gatewaySlots = new short[windowPositions];
         mask = windowPositions - 1;
-        floorPosition = startPosition;
+        floorPosition = window.getHead().position();
     }
 
-    void sliceBatch(Batch batch) {
-        floorPosition = Math.max(floorPosition, batch.end().position() - outcomes.length);
+    /** Adding ringBase to an offset in the batch's array gives its ring offset in the window. */
+    void sliceBatch(Batch batch, long ringBase) {
+        floorPosition = Math.max(floorPosition, batch.end().position() - states.length);
         long position = batch.start().position();
         for (Batch.Chunk chunk : batch.chunks()) {
             short slot = gateways.placeChunk(chunk, position + 1, batch.timeMillis());
             for (long last = position + chunk.operationCount(); position < last; ) {
                 int index = (int) ++position & mask;
-                outcomes[index] = Outcome.UNDECIDED;
+                states[index] = Outcome.UNDECIDED;
                 gatewaySlots[index] = slot;
             }
         }
@@ -76,15 +89,16 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
             for (int index = 0; index < participantCount; index++) {
                 feeds.addRecord(participants[index], recordPosition, timeMillis, bytes, offset, length);
             }
-            if (participantCount > 1) {
-                startDecision(recordPosition, reader.wrap(bytes, offset, length));
+            if (participantCount > 1 && recordPosition > floorPosition) {
+                int merge = merges.start(recordPosition, ringBase + offset, participants, participantCount);
+                states[(int) recordPosition & mask] = IN_GRAPH - 1 - merge;
             }
         });
     }
 
     /** Returns the outcome at a position that the relay has sliced, or UNDECIDED if it is not known. */
     int findOutcome(long position) {
-        return position > floorPosition ? Math.max(outcomes[(int) position & mask], 0) : Outcome.UNDECIDED;
+        return position > floorPosition ? Math.max(states[(int) position & mask], 0) : Outcome.UNDECIDED;
     }
 
     void applyPublication(ReplicaPeer replica, ByteReader results) {
@@ -117,31 +131,50 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        if (position > floorPosition) {
-            short state = outcomes[(int) position & mask];
-            if (state != IN_GRAPH) {
-                if (state == Outcome.UNDECIDED) {
-                    recordOutcome(position, outcome, originalPosition, originalTimeMillis);
-                }
-                return;
+        int state = getState(position);
+        if (state == Outcome.UNDECIDED) {
+            recordOutcome(position, outcome, originalPosition, originalTimeMillis);
+        } else if (state == IN_GRAPH) {
+            Decision decision = graph.findDecision(position);
+            if (decision != null) {
+                decision.originalPosition = originalPosition;
+                decision.originalTimeMillis = originalTimeMillis;
+                graph.addOutcome(decision, outcome);
             }
+        } else if (state < 0) {
+            int participantCount = findParticipants(position, IN_GRAPH - 1 - state);
+            finish(position, participants, participantCount, outcome, originalPosition, originalTimeMillis);
         }
-        Decision decision = graph.findDecision(position);
-        if (decision != null) {
-            decision.originalPosition = originalPosition;
-            decision.originalTimeMillis = originalTimeMillis;
-            graph.addOutcome(decision, outcome);
+    }
+
+    @Override
+    public void onPassed(long position, int participantIndex, long tightestRead) {
+        int state = getState(position);
+        int merge = IN_GRAPH - 1 - state;
+        if (evaluates && state < IN_GRAPH && merges.isCompact(merge, position)) {
+            if (merges.addPassed(merge, participantIndex, tightestRead)) {
+                long mergedRead = merges.getTightestRead(merge);
+                int outcome = Decision.toOutcome(Decision.encodeFailure(Rank.ACCOUNT, mergedRead));
+                feeds.forward(
+                        position,
+                        participants,
+                        merges.copyParticipants(merge, participants),
+                        results -> results.addPassed(position, ResultStream.ALL_PARTICIPANTS, mergedRead));
+                sharedOutcomes.addOutcome(position, outcome, 0, 0);
+                recordOutcome(position, outcome, 0, 0);
+            }
+        } else if (state < 0) {
+            Decision decision = getOrCreateDecision(position);
+            if (decodeOperation(decision.location)) {
+                addPassedReads(decision, participantIndex);
+            }
         }
     }
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
         if (findOutcome(position) == Outcome.UNDECIDED) {
-            Decision decision = getOrCreateDecision(position);
-            feeds.forwardReads(decision, ledger, bytes, offset, length);
-            if (evaluates) {
-                graph.addRemoteReads(decision, bytes, offset, length);
-            }
+            addReads(getOrCreateDecision(position), ledger, bytes, offset, length);
         }
     }
 
@@ -175,14 +208,13 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     @Override
     public void onDecided(Decision decision, int outcome) {
-        feeds.forwardOutcome(decision, outcome);
-        if (chains != null && decision.participantCount > 1) {
-            sharedOutcomes.addOutcome(
-                    decision.position, outcome, decision.originalPosition, decision.originalTimeMillis);
-        }
-        if (decision.position > floorPosition) {
-            recordOutcome(decision.position, outcome, decision.originalPosition, decision.originalTimeMillis);
-        }
+        finish(
+                decision.position,
+                decision.participants,
+                decision.participantCount,
+                outcome,
+                decision.originalPosition,
+                decision.originalTimeMillis);
     }
 
     @Override
@@ -195,30 +227,118 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         throw new IllegalStateException("a chain of account=" + queue.getAccount() + " holds a close");
     }
 
-    private void startDecision(long position, ByteReader record) {
-        record.readVarint();
-        record.readVarint();
-        int participantCount = OperationCodec.decodeParticipants(record, participants);
-        Decision decision = createDecision(position);
-        decision.setParticipants(participants, participantCount);
-        decision.setShape(OperationCodec.decodeShape(record, participantCount));
+    /** Outside the window, only the graph can know a position. */
+    private int getState(long position) {
+        return position > floorPosition ? states[(int) position & mask] : IN_GRAPH;
     }
 
-    private Decision getOrCreateDecision(long position) {
-        Decision decision = graph.findDecision(position);
-        return decision == null ? createDecision(position) : decision;
-    }
-
-    private Decision createDecision(long position) {
-        if (position > floorPosition) {
-            outcomes[(int) position & mask] = IN_GRAPH;
+    private void addReads(Decision decision, int ledger, byte[] bytes, int offset, int length) {
+        // With evaluation on, the outcome follows, and only a failure is worth knowing sooner: it releases bounds.
+        if (!evaluates || hasFailure(reader.wrap(bytes, offset, length))) {
+            feeds.forward(
+                    decision.position,
+                    decision.participants,
+                    decision.participantCount,
+                    results -> results.addReads(decision.position, ledger, bytes, offset, length));
         }
-        return graph.createDecision(position);
+        if (evaluates) {
+            graph.addRemoteReads(decision, bytes, offset, length);
+        }
+    }
+
+    private static boolean hasFailure(ByteReader reads) {
+        boolean failed = false;
+        while (reads.hasRemaining()) {
+            reads.readByte();
+            failed |= LegRead.isFailure(reads.readSignedVarint());
+        }
+        return failed;
+    }
+
+    /** Expands the short form of a participant's reads, by the checks that the decoded operation has on its ledger. */
+    private void addPassedReads(Decision decision, int participantIndex) {
+        int ledger = operation.participants[participantIndex];
+        expandedReads.clear().writeByte(participantIndex).writeSignedVarint(LegRead.PASSED);
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            if (operation.legLedgers[leg] == ledger) {
+                expandedReads.writeByte(Rank.FIRST_LEG + leg).writeSignedVarint(LegRead.PASSED);
+            }
+        }
+        for (int condition = 0; condition < operation.conditionCount; condition++) {
+            if (operation.conditionLedgers[condition] == ledger) {
+                expandedReads.writeByte(Rank.FIRST_CONDITION + condition).writeSignedVarint(LegRead.PASSED);
+            }
+        }
+        addReads(decision, ledger, expandedReads.getArray(), 0, expandedReads.getLength());
+    }
+
+    /** Returns position's decision. A multi-ledger operation gets one only when a merge cannot decide it. */
+    private Decision getOrCreateDecision(long position) {
+        int state = getState(position);
+        Decision decision = state == IN_GRAPH ? graph.findDecision(position) : null;
+        if (decision != null) {
+            return decision;
+        }
+        if (position > floorPosition) {
+            states[(int) position & mask] = IN_GRAPH;
+        }
+        decision = graph.createDecision(position);
+        int merge = IN_GRAPH - 1 - state;
+        decision.location = state < IN_GRAPH ? merges.findRingOffset(merge, position) : ReadMerges.FORGOTTEN;
+        if (decodeOperation(decision.location)) {
+            decision.setParticipants(operation.participants, operation.participantCount);
+            decision.setShape(OperationCodec.getShape(operation));
+            for (int passed = merges.getPassedParticipants(merge); passed != 0; passed &= passed - 1) {
+                addPassedReads(decision, Integer.numberOfTrailingZeros(passed));
+            }
+        }
+        return decision;
+    }
+
+    /** Fills participants and returns their count, which is 0 if the operation is forgotten. */
+    private int findParticipants(long position, int merge) {
+        if (merges.isCompact(merge, position)) {
+            return merges.copyParticipants(merge, participants);
+        }
+        if (!decodeOperation(merges.findRingOffset(merge, position))) {
+            return 0;
+        }
+        System.arraycopy(operation.participants, 0, participants, 0, operation.participantCount);
+        return operation.participantCount;
+    }
+
+    private boolean decodeOperation(long ringOffset) {
+        if (!window.findBytes(ringOffset, reader)) {
+            return false;
+        }
+        reader.readVarint();
+        reader.readVarint();
+        OperationCodec.decode(reader, operation);
+        return true;
+    }
+
+    private void finish(
+            long position,
+            int[] ledgers,
+            int ledgerCount,
+            int outcome,
+            long originalPosition,
+            long originalTimeMillis) {
+        // Each participant finds a duplicate's outcome in its own history.
+        if (!Outcome.isDuplicate(outcome)) {
+            feeds.forward(position, ledgers, ledgerCount, results -> results.addOutcome(position, outcome, 0, 0));
+        }
+        if (chains != null && ledgerCount > 1) {
+            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
+        if (position > floorPosition) {
+            recordOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
     }
 
     private void recordOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
         int index = (int) position & mask;
-        outcomes[index] = (short) outcome;
+        states[index] = outcome;
         GatewayPeer gateway = gateways.findBySlot(gatewaySlots[index]);
         if (gateway != null) {
             gateway.results().addOutcome(position, outcome, originalPosition, originalTimeMillis);

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 
 /** The replicas that a relay feeds: it gives each its slices, and the reads and outcomes of their operations. */
@@ -34,7 +35,6 @@ final class Feeds {
         replica.subscriptionNumber = subscriptionNumber;
         replica.slice = new Slice(cursor);
         replica.backfillCursor = cursor;
-        replica.joinPosition = Long.MAX_VALUE;
         joining.add(replica);
         ReplicaPeer[] feeds = Arrays.copyOf(byLedger[replica.ledger], byLedger[replica.ledger].length + 1);
         feeds[feeds.length - 1] = replica;
@@ -61,32 +61,12 @@ final class Feeds {
         }
     }
 
-    /** Forwards what ledger read to the operation's other participants. */
-    void forwardReads(Decision decision, int ledger, byte[] bytes, int offset, int length) {
-        for (int index = 0; index < decision.participantCount; index++) {
-            if (decision.participants[index] != ledger) {
-                for (ReplicaPeer replica : byLedger[decision.participants[index]]) {
-                    if (decision.position > replica.joinPosition) {
-                        replica.results.addReads(decision.position, ledger, bytes, offset, length);
-                    }
-                }
-            }
-        }
-    }
-
-    /** Sends the outcome to each participant that cannot compute it from the forwarded reads. */
-    void forwardOutcome(Decision decision, int outcome) {
-        // Each participant finds a duplicate's outcome in its own history.
-        if (Outcome.isDuplicate(outcome)) {
-            return;
-        }
-        boolean lacksReads = decision.usedOwnReadsOrOutcome();
-        for (int index = 0; index < decision.participantCount; index++) {
-            for (ReplicaPeer replica : byLedger[decision.participants[index]]) {
-                LogCursor backfillCursor = replica.backfillCursor;
-                if ((lacksReads || decision.position <= replica.joinPosition)
-                        && (backfillCursor == null || decision.position <= backfillCursor.position())) {
-                    replica.results.addOutcome(decision.position, outcome, 0, 0);
+    /** Gives each participant's replicas that have the operation at position a result, by action. */
+    void forward(long position, int[] participantLedgers, int participantCount, Consumer<ResultStream> action) {
+        for (int index = 0; index < participantCount; index++) {
+            for (ReplicaPeer replica : byLedger[participantLedgers[index]]) {
+                if (replica.backfillCursor == null || position <= replica.backfillCursor.position()) {
+                    action.accept(replica.results);
                 }
             }
         }
@@ -124,7 +104,6 @@ final class Feeds {
         }
         if (batch == null) {
             replica.backfillCursor = null;
-            replica.joinPosition = cursor.position();
             joining.remove(replica);
             return 0;
         }

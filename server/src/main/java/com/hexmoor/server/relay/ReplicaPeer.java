@@ -33,9 +33,6 @@ final class ReplicaPeer {
 
     boolean accepted;
 
-    /** Reads for positions through this one may have passed before the feed reached the head. */
-    long joinPosition;
-
     final ResultStream results = new ResultStream();
     final ByteWriter balanceReads = new ByteWriter();
 

@@ -43,7 +43,7 @@ final class Zone {
         feeds = new Feeds(cluster.ledgers().size());
         boolean evaluates =
                 !cluster.settings().getString("relay_evaluation", "on").equals("off");
-        evaluator = new Evaluator(feeds, gateways, windowPositions, start.position(), evaluates);
+        evaluator = new Evaluator(feeds, gateways, window, windowPositions, evaluates);
         balances = new BalanceRouter(Math.max(windowPositions / 16, 256));
         cluster.ledgers()
                 .forEach(code -> monitors.add(
@@ -58,8 +58,7 @@ final class Zone {
     }
 
     void addBatch(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
-        evaluator.sliceBatch(batch);
-        window.add(batch, bytes, offset, byteCount, nowNanos);
+        evaluator.sliceBatch(batch, window.add(batch, bytes, offset, byteCount, nowNanos) - offset);
     }
 
     void onPublication(Link link, ByteReader in, long nowNanos) {

@@ -15,6 +15,9 @@ public final class ResultStream {
     /** The state in a balance record when the read must be repeated, at a higher position or on another relay. */
     public static final int STATE_RETRY = 4;
 
+    /** The participant index in a relay's merge of every ledger's passing reads. */
+    public static final int ALL_PARTICIPANTS = 0xFF;
+
     private static final int COMMITTED = 0;
     private static final int OUTCOME = 1;
     private static final int READS = 2;
@@ -22,6 +25,7 @@ public final class ResultStream {
     private static final int CHAIN_END = 4;
     private static final int PLACEMENT = 5;
     private static final int BALANCE = 6;
+    private static final int PASSED = 7;
     private static final int KIND_BITS = 3;
 
     /** Receives records. A record that a consumer does not override is ignored. */
@@ -36,6 +40,9 @@ public final class ResultStream {
 
         /** What ledger read for the operation at position: pairs of a check's rank byte and its signed varint read. */
         default void onReads(long position, int ledger, byte[] bytes, int offset, int length) {}
+
+        /** The short form of reads: every check of the participant is settled, and tightestRead is the smallest. */
+        default void onPassed(long position, int participantIndex, long tightestRead) {}
 
         /** The next undecided entry of an account's queue; see the graph package for the parameters. */
         default void onChainLink(
@@ -79,6 +86,10 @@ public final class ResultStream {
         writeHeader(READS, position).writeVarint(ledger).writeVarint(length).writeBytes(bytes, offset, length);
     }
 
+    public void addPassed(long position, int participantIndex, long tightestRead) {
+        writeHeader(PASSED, position).writeByte(participantIndex).writeVarint(tightestRead);
+    }
+
     public void addChainLink(
             long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
         writeHeader(CHAIN_LINK, position).writeVarint(account).writeSignedVarint(delta);
@@ -117,6 +128,8 @@ public final class ResultStream {
             int kind = (int) header & ((1 << KIND_BITS) - 1);
             if (kind == COMMITTED) {
                 handler.onOutcome(position, Outcome.COMMITTED, 0, 0);
+            } else if (kind == PASSED) {
+                handler.onPassed(position, in.readByte(), in.readVarint());
             } else if (kind == READS) {
                 int ledger = in.readVarintAsInt();
                 int length = in.readCount();

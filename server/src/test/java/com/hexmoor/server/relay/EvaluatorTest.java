@@ -21,13 +21,14 @@ import org.junit.jupiter.api.Test;
 
 /** Every transfer debits account 1 of ledger 0 (leg 0) and account 1 of ledger 1 (leg 2). */
 class EvaluatorTest {
-    private static final int WINDOW = 8;
+    private static final int WINDOW = 16;
     private static final int FAILED_ON_FIRST = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0);
     private static final int FAILED_ON_SECOND = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 2);
 
     private final ResultStream stream = new ResultStream();
     private final ReplicaPeer first = createReplica(0);
     private final ReplicaPeer second = createReplica(1);
+    private final BatchWindow window = new BatchWindow(LogCursor.START, 4096);
     private Evaluator evaluator = createEvaluator(true);
     private long head;
 
@@ -79,7 +80,8 @@ class EvaluatorTest {
         sliceTransfers(1);
         stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
         evaluator.applySharedOutcomes(drainStream());
-        sliceTransfers(WINDOW + 1);
+        sliceTransfers(WINDOW);
+        sliceTransfers(2);
         addLink(1, 0, 100, 60, true);
         addLink(head - 1, 0, 0, 40, false);
         addLink(head, 0, 0, 50, false);
@@ -95,6 +97,32 @@ class EvaluatorTest {
         assertThat(getOutcomes(head, head)).containsExactly(FAILED_ON_FIRST);
     }
 
+    @Test
+    void passingReadsAreMergedWithoutTheGraph() {
+        sliceTransfers(1);
+        stream.addPassed(1, 0, 32);
+        stream.addPassed(1, 0, 32);
+        publish(first);
+        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.UNDECIDED);
+        assertThat(evaluator.graph.getUndecidedCount()).isZero();
+        stream.addPassed(1, 1, 16);
+        publish(second);
+        assertThat(getOutcomes(1, 1)).containsExactly(Outcome.COMMITTED);
+    }
+
+    @Test
+    void passingReadsCombineWithChainsInEitherOrder() {
+        sliceTransfers(2);
+        stream.addPassed(1, 0, 32);
+        publish(first);
+        addLink(1, 1, 10, 6, false);
+        addLink(2, 1, 0, 6, false);
+        publish(second);
+        stream.addPassed(2, 0, 32);
+        publish(first);
+        assertThat(getOutcomes(1, 2)).containsExactly(Outcome.COMMITTED, FAILED_ON_SECOND);
+    }
+
     private void publishAlternatingChains() {
         addLink(1, 0, 100, 60, true);
         addLink(2, 0, 0, 60, false);
@@ -108,8 +136,8 @@ class EvaluatorTest {
         publish(second);
     }
 
-    private static Evaluator createEvaluator(boolean evaluates) {
-        return new Evaluator(new Feeds(2), new Gateways(1), WINDOW, 0, evaluates);
+    private Evaluator createEvaluator(boolean evaluates) {
+        return new Evaluator(new Feeds(2), new Gateways(1), window, WINDOW, evaluates);
     }
 
     private static ReplicaPeer createReplica(int ledger) {
@@ -127,7 +155,8 @@ class EvaluatorTest {
             records.writeSizedBytes(payload.toByteArray());
         }
         var chunk = new Batch.Chunk(1, 1, count, records.getArray(), 0, records.getLength());
-        evaluator.sliceBatch(new Batch(new LogCursor(head, 0), new LogCursor(head + count, 0), 0, List.of(chunk)));
+        var batch = new Batch(new LogCursor(head, 0), new LogCursor(head + count, 0), 0, List.of(chunk));
+        evaluator.sliceBatch(batch, window.add(batch, records.getArray(), 0, records.getLength(), 0));
         head += count;
     }
 
