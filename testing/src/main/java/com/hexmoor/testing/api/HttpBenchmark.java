@@ -40,6 +40,9 @@ public final class HttpBenchmark implements Callable<Integer> {
     @Option(names = "--duration", description = "Seconds of each throughput run, after as many of warm-up.")
     private int durationSeconds = 10;
 
+    @Option(names = "--connections", description = "Connections in the run with one transfer a request.")
+    private int unbatchedConnectionCount = 256;
+
     private String token = "";
     private String ledger = "";
 
@@ -64,7 +67,7 @@ public final class HttpBenchmark implements Callable<Integer> {
                 "%n%10s %12s %12s %14s %8s %8s%n",
                 "batch", "connections", "committed/s", "not committed", "p50 ms", "p99 ms");
         measureThroughput(config, 1000, 16);
-        measureThroughput(config, 1, 256);
+        measureThroughput(config, 1, unbatchedConnectionCount);
         return 0;
     }
 
