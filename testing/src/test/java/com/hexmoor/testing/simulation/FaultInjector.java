@@ -2,6 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -11,6 +12,7 @@ import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ final class FaultInjector {
         GROUP_POWER_LOSS,
         PAUSE,
         PARTITION,
+        LEADER_PARTITION,
         ROUTE_LOSS,
         LINK_RESET,
         SLOW_NETWORK,
@@ -48,6 +51,7 @@ final class FaultInjector {
 
     private final SimulationContext context;
     private final Supervisor supervisor;
+    private final Workload workload;
     private final RandomChoices random;
     private final SimulatedNetwork network;
     private final List<Fault> enabledFaults;
@@ -57,8 +61,9 @@ final class FaultInjector {
     private final long maxDurationMillis;
     private boolean healed;
 
-    FaultInjector(SimulationContext context, Supervisor supervisor) {
+    FaultInjector(SimulationContext context, Supervisor supervisor, Workload workload) {
         this.context = context;
+        this.workload = workload;
         this.supervisor = supervisor;
         random = context.getRandom();
         network = context.getCluster().getNetwork();
@@ -123,6 +128,7 @@ final class FaultInjector {
                 scheduleRepair(machine::resume);
             }
             case PARTITION -> partitionNetwork(random.drawChance(0.5) ? List.of(machine) : pickGroup(machine));
+            case LEADER_PARTITION -> partitionLeader();
             case ROUTE_LOSS ->
                 blockRoutes(List.of(address), List.of(pickMachine().getConfig().index()));
             case LINK_RESET -> network.resetLinks(address, random.source().nextDouble());
@@ -183,6 +189,32 @@ final class FaultInjector {
         blockRoutes(inside, outside);
     }
 
+    /** Cuts the leader and one gateway off from the other sequencers, so that two leaders serve clients for a while. */
+    private void partitionLeader() {
+        SimulatedMachine leader = findLeader().orElse(null);
+        if (leader == null) {
+            return;
+        }
+        ClusterConfig config = context.getCluster().getConfig();
+        int leaderIndex = leader.getConfig().index();
+        List<Integer> followers = config.findNodes(Role.SEQUENCER).stream()
+                .map(NodeConfig::index)
+                .filter(index -> index != leaderIndex)
+                .toList();
+        blockRoutes(
+                List.of(
+                        leaderIndex,
+                        random.pickElement(config.findNodes(Role.GATEWAY)).index()),
+                followers);
+        workload.scheduleProbes(800 * MILLISECOND);
+    }
+
+    private Optional<SimulatedMachine> findLeader() {
+        return context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
+                .filter(machine -> machine.isActive() && machine.getStatus().leader())
+                .findFirst();
+    }
+
     /** Blocks one direction or both between two sets of addresses. */
     private void blockRoutes(List<Integer> first, List<Integer> second) {
         int directions = random.pickElement(List.of(1, 2, 3, 3));
@@ -204,14 +236,8 @@ final class FaultInjector {
         Role role = random.pickElement(targetRoles);
         List<SimulatedMachine> candidates = context.findMachines(
                 node -> node.role() == role || (role == Role.LEDGER && node.role() == Role.STANDBY));
-        if (role == Role.SEQUENCER && random.drawChance(0.5)) {
-            for (SimulatedMachine candidate : candidates) {
-                if (candidate.isActive() && candidate.getStatus().leader()) {
-                    return candidate;
-                }
-            }
-        }
-        return random.pickElement(candidates);
+        SimulatedMachine candidate = random.pickElement(candidates);
+        return role == Role.SEQUENCER && random.drawChance(0.5) ? findLeader().orElse(candidate) : candidate;
     }
 
     /** Returns all machines, member's zone, member's role, or the hosts of member's ledgers. */

@@ -12,9 +12,9 @@ import com.hexmoor.protocol.model.AccountPage;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerTotals;
 import com.hexmoor.protocol.model.LogEntry;
-import com.hexmoor.protocol.model.StatementEntry;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.testing.history.Observation;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,12 @@ final class ReadRecorder {
     }
 
     private void recordStatement(Request.ReadStatement read, Reply.Statement reply) {
-        List<StatementEntry> entries = ReplyMapper.createStatementPage(reply).entries();
+        var entries = new ArrayList<>(
+                read.cursor().isEmpty()
+                        ? List.of()
+                        : context.getEntriesBeforeCursor().get(read.cursor()));
+        entries.addAll(ReplyMapper.createStatementPage(reply).entries());
+        context.getEntriesBeforeCursor().put(reply.nextCursor(), entries);
         var key = new AccountKey(ledgers.getCode(read.ledger()), read.account());
         boolean isComplete = reply.nextCursor().isEmpty();
         recordRead(read.minPosition(), new Observation.StatementRead(reply.position(), key, entries, isComplete));

@@ -3,7 +3,6 @@ package com.hexmoor.testing.simulation;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -24,7 +23,7 @@ import picocli.CommandLine.Parameters;
 public final class SimulateCommand implements Callable<Integer> {
     private static final int MAX_LISTED_SEEDS = 12;
     private static final int MAX_SUMMARY_LENGTH = 150;
-    private static final int PROGRESS_INTERVAL_SEEDS = 5000;
+    private static final int PROGRESS_INTERVAL_SEEDS = 2000;
 
     @Parameters(paramLabel = "SEED", description = "The first seed.")
     private long firstSeed;
@@ -34,6 +33,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--threads", description = "Seeds run in parallel (default: one for each core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--max-failures", description = "Start no more seeds after this many have failed (default 50).")
+    private int maxFailedCount = 50;
 
     @Option(names = "--trace", description = "Print every fault, log event, message and client result.")
     private boolean tracing;
@@ -50,6 +52,8 @@ public final class SimulateCommand implements Callable<Integer> {
     private final Statistics statistics = new Statistics();
     private final Map<String, TreeSet<Long>> seedsByFailure = new TreeMap<>();
     private final AtomicLong startedCount = new AtomicLong();
+    private final AtomicLong finishedCount = new AtomicLong();
+    private final AtomicLong failedCount = new AtomicLong();
     private final AtomicLong traceHashSum = new AtomicLong();
 
     public static void main(String[] arguments) {
@@ -70,19 +74,27 @@ public final class SimulateCommand implements Callable<Integer> {
         seedsByFailure.forEach((failure, seeds) -> System.out.printf(
                 "%d x %s%n    seeds %s%n",
                 seeds.size(), failure, seeds.stream().limit(MAX_LISTED_SEEDS).toList()));
-        int failedCount = seedsByFailure.values().stream().mapToInt(Set::size).sum();
         System.out.printf(
                 "%d seeds from %d: %d failed, trace hash %016x, %.1f s%n",
-                seedCount, firstSeed, failedCount, traceHashSum.get(), (System.nanoTime() - startNanos) / 1e9);
-        return failedCount == 0 ? 0 : 1;
+                finishedCount.get(),
+                firstSeed,
+                failedCount.get(),
+                traceHashSum.get(),
+                (System.nanoTime() - startNanos) / 1e9);
+        return failedCount.get() == 0 ? 0 : 1;
     }
 
     private void runSeeds() {
-        for (long index = startedCount.getAndIncrement(); index < seedCount; index = startedCount.getAndIncrement()) {
-            if (index > 0 && index % PROGRESS_INTERVAL_SEEDS == 0) {
-                System.err.printf("%d of %d seeds started%n", index, seedCount);
+        while (failedCount.get() < maxFailedCount) {
+            long index = startedCount.getAndIncrement();
+            if (index >= seedCount) {
+                return;
             }
             runSeed(firstSeed + index);
+            long count = finishedCount.incrementAndGet();
+            if (count % PROGRESS_INTERVAL_SEEDS == 0) {
+                System.err.printf("%d of %d seeds finished, %d failed%n", count, seedCount, failedCount.get());
+            }
         }
     }
 
@@ -107,6 +119,7 @@ public final class SimulateCommand implements Callable<Integer> {
             System.err.printf("seed %d failed: %s%n", seed, summarizeFailure(failure));
         }
         seeds.add(seed);
+        failedCount.incrementAndGet();
     }
 
     /** Returns a text without run-specific values, so that failures with one cause are grouped. */

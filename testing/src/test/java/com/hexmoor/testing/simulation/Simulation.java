@@ -67,7 +67,7 @@ final class Simulation {
     private void runScenario() {
         long trafficNanos =
                 random.drawLogUniform(scenario == Scenario.RANDOM_FAULTS ? 1000 : 100, 12_000) * MILLISECOND;
-        var faults = new FaultInjector(context, supervisor);
+        var faults = new FaultInjector(context, supervisor, workload);
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
             supervisor.scheduleStart(machine, random.drawLogUniform(1, 200 * MILLISECOND));
         }

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.StatementEntry;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -9,6 +10,7 @@ import com.hexmoor.testing.history.ClientHistory;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,7 @@ final class SimulationContext {
     private final Statistics statistics = new Statistics();
     private final Map<Trigger, List<Consumer<@Nullable SimulatedMachine>>> triggeredActions =
             new EnumMap<>(Trigger.class);
+    private final Map<String, List<StatementEntry>> entriesBeforeCursor = new HashMap<>();
     private long connectionCount;
 
     SimulationContext(SimulatedCluster cluster, Scenario scenario, RandomChoices random) {
@@ -71,6 +74,11 @@ final class SimulationContext {
 
     Statistics getStatistics() {
         return statistics;
+    }
+
+    /** Returns, for each statement cursor seen so far, the entries of the pages before it. */
+    Map<String, List<StatementEntry>> getEntriesBeforeCursor() {
+        return entriesBeforeCursor;
     }
 
     long createConnectionId() {

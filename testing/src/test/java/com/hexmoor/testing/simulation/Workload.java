@@ -16,6 +16,7 @@ final class Workload {
     private static final String ADMIN = "admin";
     private static final String MEMBER = "member";
     private static final int ADMIN_TIMEOUT_MILLIS = 3000;
+    private static final int PROBE_COUNT = 40;
 
     private final SimulationContext context;
     private final RandomChoices random;
@@ -82,6 +83,17 @@ final class Workload {
         }
     }
 
+    /** Schedules single operations and reads evenly within durationNanos, to probe a short window after a fault. */
+    void scheduleProbes(long durationNanos) {
+        for (int index = 0; index < PROBE_COUNT; index++) {
+            unsentCount++;
+            context.getScheduler().schedule(durationNanos * index / PROBE_COUNT, () -> {
+                sendBatch(1);
+                sendRead();
+            });
+        }
+    }
+
     /** Returns true once everything scheduled has been sent and has finished. */
     boolean isFinished() {
         while (finishedCount < calls.size() && calls.get(finishedCount).isFinished()) {
@@ -134,7 +146,28 @@ final class Workload {
 
     private void sendRead() {
         SimulatedClient client = random.pickElement(clients);
-        client.sendRequest(createRead(client.getSeenPosition()), reply -> {});
+        sendPagedRead(client, createRead(client.getSeenPosition()));
+    }
+
+    /** Follows most statements to their later pages, which other replicas may serve. */
+    private void sendPagedRead(SimulatedClient client, Request request) {
+        client.sendRequest(request, reply -> {
+            if (request instanceof Request.ReadStatement read
+                    && reply instanceof Reply.Statement page
+                    && !page.nextCursor().isEmpty()
+                    && random.drawChance(0.7)) {
+                sendPagedRead(
+                        client,
+                        new Request.ReadStatement(
+                                page.position(),
+                                read.ledger(),
+                                read.account(),
+                                0,
+                                Long.MAX_VALUE,
+                                page.nextCursor(),
+                                read.limit()));
+            }
+        });
     }
 
     private Request createRead(long seenPosition) {
