@@ -23,6 +23,10 @@ BoringSSL needs about 27% less CPU for small messages and 40% less for large one
 
 In the same runs a 300 us timer fired 92-105 us late at p50, of which 50 us is the kernel's timer slack, and 1.1-1.7 ms late at p99 on that oversubscribed machine.
 
+## Many connections
+
+10,000 authenticated, idle client connections raised a gateway's resident memory from 142 to 264 MB, about 12 KB each, and it then used 3% of a core (one run).
+
 ## Identity
 
 A certificate's subject is the node id and the cluster id. Links between nodes check that subject and not the host name, so several nodes can share a host and a node can move. The connecting side sends nothing until the subject is the node that it dialed.

@@ -4,10 +4,22 @@ import static com.hexmoor.cli.cluster.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.process.DataDirectory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +36,8 @@ class ClusterCommandTest {
         try {
             runCommand(directory, start).assertSucceeded();
             LocalCluster cluster = LocalCluster.open(directory);
+            assertDeployedMetricsExist(
+                    cluster, ClientConfig.load(directory.resolve("client.toml")).token());
             Path clientDirectory = Files.createDirectory(root.resolve("client"));
             Files.copy(directory.resolve("client.toml"), clientDirectory.resolve("client.toml"));
             Files.copy(directory.resolve("ca.pem"), clientDirectory.resolve("ca.pem"));
@@ -70,5 +84,29 @@ class ClusterCommandTest {
         runCommand(root, "cluster", "start", "--gateways", "many").assertFailedWith("--gateways");
         runCommand(root, "cluster", "stop").assertFailedWith("cluster.toml does not exist");
         assertThat(root).isEmptyDirectory();
+    }
+
+    private static void assertDeployedMetricsExist(LocalCluster cluster, String token) throws IOException {
+        var metrics = new StringBuilder();
+        for (NodeConfig node : cluster.getConfig().nodes()) {
+            URLConnection connection =
+                    URI.create(node.getHttpUrl() + "/metrics").toURL().openConnection();
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+            try (InputStream body = connection.getInputStream()) {
+                metrics.append(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+        for (String name : List.of("alerts.yml", "dashboard.json")) {
+            String text = Files.readString(Path.of(System.getProperty("hexmoor.checkout"), "deploy", name));
+            assertThat(listMetricNames(metrics)).containsAll(listMetricNames(text));
+        }
+    }
+
+    private static Set<String> listMetricNames(CharSequence text) {
+        return Pattern.compile("hexmoor_[a-z_]+")
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
     }
 }

@@ -15,9 +15,11 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.WorkerPool;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -130,12 +132,12 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
         Settings settings = cluster.settings();
         boolean isGateway = self.role() == Role.GATEWAY;
-        int maxConnections = isGateway ? settings.getInt("max_client_connections", 16_384) : 256;
+        var connections = new Semaphore(isGateway ? getMaxClientConnections() : 256);
         int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
         var budget = new Semaphore(
                 settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
-        transport.listenForHttp(maxConnections, channel -> {
+        transport.listenForHttp(connections, channel -> {
             HttpRoutes routes = routesByThread.computeIfAbsent(
                     channel.eventLoop(),
                     eventLoop -> operations.createRoutes(
@@ -145,8 +147,19 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
             HttpConnection.install(channel, new HttpBodyAggregator(maxBodyBytes, budget), routes, log);
         });
         if (isGateway) {
-            transport.listenForClients(maxConnections, budget, this);
+            transport.listenForClients(connections, budget, this);
         }
+    }
+
+    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off. */
+    private int getMaxClientConnections() {
+        long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        long availableCount = Math.max(
+                descriptorCount / 2,
+                descriptorCount - 512 - 4L * cluster.nodes().size());
+        return (int) Math.min(cluster.settings().getInt("max_client_connections", 16_384), availableCount);
     }
 
     private Node getNode() {

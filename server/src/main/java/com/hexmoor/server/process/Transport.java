@@ -90,25 +90,25 @@ final class Transport {
     }
 
     void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
-        int maxConnections = 1024 + 8 * cluster.nodes().size();
+        var connections = new Semaphore(1024 + 8 * cluster.nodes().size());
         listen(
                 self.port(),
                 tls.fromNodes(),
-                maxConnections,
+                connections,
                 channel -> startLink(new AcceptedNodeHandler(this, channel, listeners)));
     }
 
-    void listenForClients(int maxConnections, Semaphore budget, ManagedLink.Listener listener) {
+    void listenForClients(Semaphore connections, Semaphore budget, ManagedLink.Listener listener) {
         listen(
                 self.clientPort(),
                 tls.fromClients(),
-                maxConnections,
+                connections,
                 channel -> startLink(new AcceptedClientHandler(this, channel, listener, budget)));
     }
 
     /** Serves plain HTTP if this node listens only on loopback, and HTTPS otherwise. */
-    void listenForHttp(int maxConnections, Consumer<Channel> initializer) {
-        listen(self.httpPort(), self.isLoopback() ? null : tls.fromClients(), maxConnections, initializer);
+    void listenForHttp(Semaphore connections, Consumer<Channel> initializer) {
+        listen(self.httpPort(), self.isLoopback() ? null : tls.fromClients(), connections, initializer);
     }
 
     /** Closes every socket and ends the threads. */
@@ -171,8 +171,7 @@ final class Transport {
         handler.start();
     }
 
-    private void listen(int port, @Nullable SslContext context, int maxConnections, Consumer<Channel> initializer) {
-        var connections = new Semaphore(maxConnections);
+    private void listen(int port, @Nullable SslContext context, Semaphore connections, Consumer<Channel> initializer) {
         var address = self.isLoopback() ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
         ChannelFuture binding = new ServerBootstrap()
                 .group(ioThreads)
@@ -185,8 +184,7 @@ final class Transport {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (!connections.tryAcquire()) {
-                            reportRefused(
-                                    channel, "port " + port + " has its limit of " + maxConnections + " connections");
+                            reportRefused(channel, "port " + port + " is at its connection limit");
                             channel.close();
                             return;
                         }
