@@ -96,6 +96,7 @@ class ClusterCommandTest {
                 metrics.append(new String(body.readAllBytes(), StandardCharsets.UTF_8));
             }
         }
+        assertThat(metrics).contains("# TYPE hexmoor_gateway_latency_seconds histogram");
         for (String name : List.of("alerts.yml", "dashboard.json")) {
             String text = Files.readString(Path.of(System.getProperty("hexmoor.checkout"), "deploy", name));
             assertThat(listMetricNames(metrics)).containsAll(listMetricNames(text));

@@ -30,14 +30,7 @@ final class MetricRegistry {
     String formatAll() {
         StringBuilder text = new StringBuilder();
         families.forEach((name, family) -> {
-            text.append("# HELP ")
-                    .append(name)
-                    .append(' ')
-                    .append(escape(family.help()))
-                    .append('\n');
-            text.append("# TYPE ")
-                    .append(name)
-                    .append(name.endsWith("_total") || name.endsWith("_bucket") ? " counter\n" : " gauge\n");
+            text.append(formatHeader(name, family.help()));
             family.valuesByLabels()
                     .forEach((labels, value) -> text.append(name)
                             .append(labels)
@@ -46,6 +39,17 @@ final class MetricRegistry {
                             .append('\n'));
         });
         return text.toString();
+    }
+
+    /** NAME_bucket, NAME_count and NAME_sum form one histogram, whose header precedes the first of them. */
+    private String formatHeader(String name, String help) {
+        String baseName = name.replaceFirst("_(bucket|count|sum)$", "");
+        boolean isHistogram = families.containsKey(baseName + "_bucket");
+        if (isHistogram && !name.endsWith("_bucket")) {
+            return "";
+        }
+        String type = isHistogram ? "histogram" : name.endsWith("_total") ? "counter" : "gauge";
+        return "# HELP %1$s %2$s\n# TYPE %1$s %3$s\n".formatted(isHistogram ? baseName : name, escape(help), type);
     }
 
     private static String formatValue(double value) {

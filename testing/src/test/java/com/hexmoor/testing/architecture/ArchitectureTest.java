@@ -9,7 +9,6 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.File;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -20,14 +19,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The boundaries that let the simulator run production code, and keep the verifier independent of the engine. */
 class ArchitectureTest {
+    private static final Pattern NOT_PRODUCTION = Pattern.compile(".*(/test-classes/|-tests\\.jar|/testing/target/).*");
+
     private static final JavaClasses CLASSES = new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+            .withImportOption(location -> !location.matches(NOT_PRODUCTION))
             .importPackages("com.hexmoor");
 
     private static final String[] NODE_LOGIC = Stream.of(
