@@ -11,7 +11,7 @@ accounts, without adding work to a transfer.
 |---|---|
 | Each record points to its accounts' previous records and stores their balances | About 28 more bytes a transfer and 6 more an account, on the hot path. The balance is not known when the record is written. Not built. |
 | A sorted store keyed by account and position | Two more index inserts for every transfer. Not built. |
-| Scan the history for each page | At 27-71 ns a record, up to a minute for each billion records. |
+| Scan the history for each page | At the measured 27-71 ns a record, 27-71 s for each billion records. |
 | A summary file for each segment, built in the background as segments fill | Building takes 0.1-0.35 s a segment, which at 2,000,000 transfers a second is up to a whole core. |
 | The same, built by the first statement that needs it | **Chosen.** It costs nothing on replicas that serve no statements. The price is a slow first statement. |
 
@@ -21,7 +21,8 @@ reading their records. Summaries took 4.0 MB for each 32 MiB segment of `clearin
 The first version scanned the newest, unsummarized segment for every page that reached it. That was the worst gap in
 the first timing, because it made the most common statement, that of a quiet account, cost a whole scan: 39, 61 and
 62 ms in three single requests. The scan now leaves a Bloom filter for each 256 KiB, and on the same data the median of
-100 requests is 4.8 ms, no more than a lookup took in that run. Smaller segments would have had a similar effect, but
+100 requests is 4.8 ms (these skip the sequencer's round trip, about 5 ms, which the former included).
+Smaller segments would have had a similar effect, but
 multiply the files that every statement opens.
 
 ## Accounts and totals at a position

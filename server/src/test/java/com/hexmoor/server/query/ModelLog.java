@@ -119,7 +119,7 @@ final class ModelLog {
             default -> {
                 for (int pairCount = random.nextInt(4) == 0 ? 3 : 1; pairCount > 0; pairCount--) {
                     int legLedger = operation.legCount == 0 ? ledger : random.nextInt(ledgers.size());
-                    long amount = 1 + random.nextInt(10_000);
+                    long amount = 1L + random.nextInt(10_000);
                     operation.addLeg(legLedger, chooseAccount(legLedger), -amount);
                     operation.addLeg(legLedger, chooseAccount(legLedger), amount);
                 }
