@@ -16,6 +16,7 @@ import java.io.Reader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ import java.util.stream.LongStream;
 
 /** The validated rows of an accounts file, encoded in memory at about 15 bytes a row. */
 public final class AccountFile {
-    private static final int ROWS_PER_BLOCK = 1 << 16;
+    private static final int ROWS_PER_BLOCK = 4096;
+    private static final int LANE_COUNT = 16;
 
     private record Row(long lineNumber, long content) {}
 
@@ -45,7 +47,7 @@ public final class AccountFile {
         }
         AccountOpener opener =
                 new AccountOpener(client, accounts.rowCount, line -> file + ": line " + line, diagnostics);
-        accounts.forEachOpening(opener::addOpening);
+        forEachOpening(accounts.interleaveBlocks(), opener::addOpening);
         opener.awaitResults();
         return opener.describeCounts();
     }
@@ -74,6 +76,20 @@ public final class AccountFile {
 
     /** Passes each row, in one reused Operation, and its line number to action. */
     void forEachOpening(ObjLongConsumer<Operation> action) {
+        forEachOpening(blocks, action);
+    }
+
+    /** Takes blocks from distant parts of the file in turn, so that a file sorted by ledger keeps several ledgers busy. */
+    private List<byte[]> interleaveBlocks() {
+        int laneLength = Math.ceilDiv(blocks.size(), LANE_COUNT);
+        return IntStream.range(0, blocks.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> index % laneLength))
+                .map(blocks::get)
+                .toList();
+    }
+
+    private static void forEachOpening(List<byte[]> blocks, ObjLongConsumer<Operation> action) {
         Operation opening = new Operation();
         for (byte[] block : blocks) {
             ByteReader in = new ByteReader(block);

@@ -67,6 +67,9 @@ public final class TransferLines implements Closeable {
         if (text.contains(REPLACEMENT_CHARACTER)) {
             return createRefusal(id, "contains bytes that are not UTF-8; save the file as UTF-8");
         }
+        if (text.stripLeading().startsWith("[")) {
+            return createRefusal(null, "expected JSON Lines, one transfer object a line, but found an array");
+        }
         if (parsed instanceof ParsedOperation.Refused(Result result)) {
             return createRefusal(id, String.valueOf(result.message()).replace(" at line 1, column", " at column"));
         }

@@ -21,15 +21,15 @@ final class ClaimTable {
     record Claim(long content, long position, int outcome) {}
 
     /** Two independent hashes of an owner and an id. */
-    record Id(long shardHash, long keyHash) {
-        static Id hashId(long owner, long idHigh, long idLow) {
-            return new Id(
+    record HashedId(long shardHash, long keyHash) {
+        static HashedId hashId(long owner, long idHigh, long idLow) {
+            return new HashedId(
                     appendValue(mixBits(idLow) + owner, idHigh),
                     appendValue(appendValue(mixBits(owner), idHigh), idLow));
         }
 
         /** An account number is claimed like an id, under an owner that is no principal. */
-        static Id hashAccount(long number) {
+        static HashedId hashAccount(long number) {
             return hashId(-1, 0, number);
         }
 
@@ -44,7 +44,7 @@ final class ClaimTable {
 
     /** Returns the existing claim, or else null after adding one whose outcome is COMMITTED. */
     @Nullable
-    Claim claimId(Id id, int ledger, long content, long position) {
+    Claim claimId(HashedId id, int ledger, long content, long position) {
         RecordTable shard = getShard(id);
         int record = shard.findOrInsertRecord(id.hashKey(ledger));
         long packed = shard.getField(record, POSITION_AND_OUTCOME);
@@ -57,16 +57,16 @@ final class ClaimTable {
     }
 
     /** Replaces the outcome of the claim that was added at position. */
-    void setOutcome(Id id, int ledger, long position, int outcome) {
+    void setOutcome(HashedId id, int ledger, long position, int outcome) {
         RecordTable shard = getShard(id);
         shard.setField(shard.findRecord(id.hashKey(ledger)), POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
     }
 
-    void prefetchClaim(Id id, int ledger, Prefetcher prefetcher) {
+    void prefetchClaim(HashedId id, int ledger, Prefetcher prefetcher) {
         getShard(id).prefetchRecord(id.hashKey(ledger), 3, prefetcher);
     }
 
-    private RecordTable getShard(Id id) {
+    private RecordTable getShard(HashedId id) {
         return shards[(int) (id.shardHash() >>> (Long.SIZE - SHARD_BITS))];
     }
 }

@@ -1,7 +1,7 @@
 package com.hexmoor.cli.verify;
 
 import com.hexmoor.cli.verify.ClaimTable.Claim;
-import com.hexmoor.cli.verify.ClaimTable.Id;
+import com.hexmoor.cli.verify.ClaimTable.HashedId;
 import com.hexmoor.cli.verify.SerialLedger.Account;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -72,10 +72,10 @@ public final class SerialExecutor {
     private void prefetchOperation(Operation operation, long principal) {
         if (operation.type != Operation.TRANSFER) {
             getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
-            claims.prefetchClaim(Id.hashAccount(operation.account), operation.ledger, prefetcher);
+            claims.prefetchClaim(HashedId.hashAccount(operation.account), operation.ledger, prefetcher);
             return;
         }
-        Id id = Id.hashId(principal, operation.idHigh, operation.idLow);
+        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
         for (int index = 0; index < operation.participantCount; index++) {
             claims.prefetchClaim(id, operation.participants[index], prefetcher);
         }
@@ -98,7 +98,7 @@ public final class SerialExecutor {
 
     private int openAccount(Operation open) {
         long content = Fingerprints.hashContent(open);
-        Claim claim = claims.claimId(Id.hashAccount(open.account), open.ledger, content, lastPosition);
+        Claim claim = claims.claimId(HashedId.hashAccount(open.account), open.ledger, content, lastPosition);
         if (claim != null) {
             return claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
         }
@@ -107,7 +107,7 @@ public final class SerialExecutor {
     }
 
     private int executeWithId(Operation operation, long principal) {
-        Id id = Id.hashId(principal, operation.idHigh, operation.idLow);
+        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
         int outcome = claimId(id, operation);
         if (outcome != Outcome.UNDECIDED) {
             return outcome;
@@ -125,7 +125,7 @@ public final class SerialExecutor {
      * Claims id on each participating ledger where it is free, and returns UNDECIDED if it was free on all. The outcome
      * in a conflicting operation's claims is never read, because each repeat of that operation conflicts again.
      */
-    private int claimId(Id id, Operation operation) {
+    private int claimId(HashedId id, Operation operation) {
         long content = Fingerprints.hashContent(operation);
         Claim original = null;
         boolean hasConflict = false;

@@ -43,8 +43,12 @@ class AccountFileTest {
                 CLEAN_FILE,
                 "Accounts, March\r\n\r\nLedger;Account;Opening Balance;OVERDRAFT-LIMIT;State;\r\n"
                         + "usd; 1 ;-250;1000;;\r\n;;;;;\r\neur;9007199254740993;+7;0;Frozen;",
-                "state\tledger\taccount\tbalance\toverdraft_limit\n"
-                        + "open\tUSD\t1\t-250\t1000\nfrozen\t\"EUR\"\t\"9007199254740993\"\t7\t0\n\n"
+                """
+                state\tledger\taccount\tbalance\toverdraft_limit
+                open\tUSD\t1\t-250\t1000
+                frozen\t"EUR"\t"9007199254740993"\t7\t0
+
+                """
             })
     void savedFormsGiveTheSameAccounts(String text) throws IOException {
         assertThat(readOpenings(new StringReader(text))).isEqualTo(EXPECTED);

@@ -33,6 +33,14 @@ class TransferLinesTest {
         assertThat(lines.get(2)).startsWith("line 3: contains bytes that are not UTF-8");
     }
 
+    @Test
+    void jsonArrayIsRefusedWithTheExpectedFormat() throws IOException {
+        assertThat(describeLines("[" + TRANSFER + "]"))
+                .singleElement()
+                .asString()
+                .contains("expected JSON Lines");
+    }
+
     private static List<String> describeLines(String text) throws IOException {
         List<String> descriptions = new ArrayList<>();
         try (TransferLines lines = new TransferLines(new StringReader(text), false)) {

@@ -83,7 +83,7 @@ class BenchCommandTest {
                 directory.resolve("transfers.jsonl"),
                 IntStream.range(0, 11)
                         .mapToObj(index -> ClientCommandsTest.formatTransfer(UUID.randomUUID(), payer, payee, 1)
-                                .replaceFirst("\\{", "{\"at_us\":" + (1_700_000_000_000_000L + index * 50_000) + ","))
+                                .replaceFirst("\\{", "{\"at_us\":" + (1_700_000_000_000_000L + index * 50_000L) + ","))
                         .toList());
 
         JsonNode first = runBench("--accounts-file", accounts, "--transfers-file", transfers);
