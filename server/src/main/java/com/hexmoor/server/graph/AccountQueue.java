@@ -1,5 +1,6 @@
 package com.hexmoor.server.graph;
 
+import static com.hexmoor.server.graph.IdAllocator.NONE;
 import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.Operation;
@@ -8,54 +9,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The undecided entries of one account, in position order. Appending and resolving are O(1): a decided entry is folded
- * into its successor's delta, and bounds are kept only at the tail and at a cursor, the first entry that may be
- * unsettled.
+ * into its successor's delta, and bounds are kept only at the tail and at a {@link QueueTracker}'s cursor. The queue
+ * inherits its tail's bounds, which keeps them in the same cache lines.
  */
-public final class AccountQueue {
+public final class AccountQueue extends Bounds {
     final int id;
     final QueuePool pool;
     long account;
-
-    @Nullable
-    Entry head;
-
-    @Nullable
-    private Entry tail;
+    int headId;
+    private int tailId;
 
     /** The committed amounts after the last entry; in an empty queue, the exact balance. */
     long tailDelta;
 
-    private final Bounds tailBounds = new Bounds();
-
-    @Nullable
-    private Entry cursor;
-
-    /** The bounds just before cursor. They never apply to a later entry. */
-    private final Bounds cursorBounds = new Bounds();
-
-    private long nextSequence;
-    private long cursorSequenceAtRescan = -1;
-    private boolean changedSinceRescan;
-    private int closeCount;
     int entryCount;
-    int unsettledCount;
-    int observerCount;
+    private int observerCount;
     boolean dirty;
-    boolean tracked;
-
-    /** The number of consecutive rescans that found the cursor where it was. */
-    int stalledRescanCount;
-
-    // The published chain: the entries before firstUnpublished, or all entries if that is null.
-    boolean chained;
 
     @Nullable
-    Entry firstUnpublished;
-
-    /** Cancels the published entries' amounts that were folded into the next link's delta. */
-    long linkCorrection;
-
-    int linksSinceUnsettled;
+    QueueTracker tracker;
 
     AccountQueue(QueuePool pool, int id) {
         this.pool = pool;
@@ -65,8 +37,10 @@ public final class AccountQueue {
     void reset(long newAccount, long balance) {
         account = newAccount;
         tailDelta = balance;
-        tailBounds.reset(balance);
-        stalledRescanCount = 0;
+        reset(balance);
+        if (tracker != null) {
+            tracker.stalledRescanCount = 0;
+        }
     }
 
     public int getId() {
@@ -78,7 +52,7 @@ public final class AccountQueue {
     }
 
     public boolean isEmpty() {
-        return head == null;
+        return headId == NONE;
     }
 
     /** Returns the balance of an empty queue. */
@@ -91,55 +65,46 @@ public final class AccountQueue {
     }
 
     public boolean hasUndecidedClose() {
-        return closeCount > 0;
+        return tracker != null && tracker.closeCount > 0;
     }
 
     /** Evaluates a check as of the end of the queue. */
     public long evaluate(long minimum, long maximum, int code) {
-        return closeCount > 0 ? LegRead.UNSETTLED : tailBounds.evaluate(minimum, maximum, code, pool.exactOnly);
+        return hasUndecidedClose() ? LegRead.UNSETTLED : evaluate(minimum, maximum, code, pool.exactOnly);
     }
 
     /** Applies an amount that is already committed, after every entry. */
+    @Override
     public void addCommitted(long amount) {
         tailDelta += amount;
-        tailBounds.addCommitted(amount);
+        super.addCommitted(amount);
     }
 
-    /** Appends an entry; code is {@link Entry#SETTLED} unless the check is left to the queue. */
-    public Entry append(long amount, int rank, int code, long minimum, long maximum, boolean closes) {
-        Entry entry = pool.takeEntry();
-        entry.amount = amount;
-        entry.rank = rank;
-        entry.code = code;
-        entry.minimum = minimum;
-        entry.maximum = maximum;
-        entry.closes = closes;
-        entry.queueId = id;
-        entry.sequence = nextSequence++;
-        entry.delta = tailDelta;
-        tailDelta = 0;
-        link(entry);
-        if (code != Entry.SETTLED || closes) {
-            unsettledCount += code != Entry.SETTLED ? 1 : 0;
-            closeCount += closes ? 1 : 0;
-            changedSinceRescan = true;
-            pool.track(this);
-            if (cursor == null) {
-                cursor = entry;
-                cursorBounds.copyFrom(tailBounds);
-            }
-        }
-        tailBounds.addUndecided(amount);
-        return entry;
+    /** Appends an entry and returns its handle; code is {@link Entry#SETTLED} unless the check is left to the queue. */
+    public int append(long position, long amount, int rank, int code, long minimum, long maximum) {
+        return linkEntry(createEntry(position, amount, rank, code, minimum, maximum));
+    }
+
+    /** Like {@link #append}, for an update that closes the account and leaves it with overdraftLimit. */
+    public int appendClose(long position, int code, long minimum, long maximum, long overdraftLimit) {
+        Entry entry = createEntry(position, 0, Rank.ACCOUNT, code, minimum, maximum);
+        entry.closes = true;
+        entry.getDetail().overdraftLimit = overdraftLimit;
+        return linkEntry(entry);
     }
 
     /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. */
     public void observe(BalanceObserver observer, long token, long overdraftLimit, int state) {
-        Entry entry = append(0, Rank.ACCOUNT, Entry.SETTLED, 0, 0, false);
-        entry.observer = observer;
-        entry.token = token;
-        entry.overdraftLimit = overdraftLimit;
-        entry.state = state;
+        Entry tail = pool.getEntry(tailId);
+        long position = isEmpty() ? 0 : tail.position + (tail.isBalanceRead ? 0 : 1);
+        Entry entry = createEntry(position, 0, Rank.ACCOUNT, Entry.SETTLED, 0, 0);
+        entry.isBalanceRead = true;
+        Entry.Detail detail = entry.getDetail();
+        detail.observer = observer;
+        detail.token = token;
+        detail.overdraftLimit = overdraftLimit;
+        detail.state = state;
+        linkEntry(entry);
         observerCount++;
         pool.markDirty(this);
     }
@@ -147,152 +112,112 @@ public final class AccountQueue {
     /** Removes entry, whose operation is decided, and returns it to the pool. */
     void resolve(Entry entry, boolean committed) {
         long applied = committed ? entry.amount : 0;
-        decideAmount(entry, committed);
-        Entry next = entry.next;
-        if (entry == cursor) {
-            cursor = next;
-            cursorBounds.addCommitted(applied + (next == null ? 0 : next.delta));
-        }
-        long folded = entry.delta + applied;
-        if (next == null) {
-            tailDelta += folded;
-        } else {
-            next.delta += folded;
-        }
-        if (entry == firstUnpublished) {
-            firstUnpublished = next;
-        } else if (chained && next == firstUnpublished) {
-            linkCorrection -= folded;
-        }
-        unsettledCount -= entry.code != Entry.SETTLED ? 1 : 0;
-        if (entry.closes) {
-            closeCount--;
-            if (committed) {
-                failEntriesAfterClose(entry);
+        decide(entry.amount, committed);
+        if (tracker != null) {
+            tracker.onAmountDecided(entry, committed);
+            tracker.onResolve(entry, applied);
+            if (entry.closes && committed) {
+                applyClose(entry);
             }
         }
-        if (unsettledCount == 0 && closeCount == 0) {
-            cursor = null;
+        if (entry.nextId == NONE) {
+            tailDelta += entry.delta + applied;
+            tailId = entry.previousId;
+        } else {
+            Entry next = pool.getEntry(entry.nextId);
+            next.delta += entry.delta + applied;
+            next.previousId = entry.previousId;
         }
-        unlink(entry);
+        if (entry.previousId == NONE) {
+            headId = entry.nextId;
+        } else {
+            pool.getEntry(entry.previousId).nextId = entry.nextId;
+        }
+        entryCount--;
         pool.releaseEntry(entry);
     }
 
-    /** Keeps only the check of an entry whose operation is certain to be rejected. */
+    /** Keeps only the unsettled check of an entry whose operation is certain to be rejected. */
     void abortAmount(Entry entry) {
-        decideAmount(entry, false);
+        decide(entry.amount, false);
+        requireNonNull(tracker).onAmountDecided(entry, false);
         entry.amount = 0;
     }
 
-    /** Returns whether {@link #advance} could do anything, or the queue could be retired. */
+    /** Returns whether {@link #advance} could do anything. */
     boolean needsAdvance() {
-        return cursor != null || head == null || head.observer != null;
+        return (tracker != null && (tracker.cursorId != NONE || (tracker.chained && isEmpty())))
+                || (observerCount > 0 && pool.getEntry(headId).isBalanceRead);
     }
 
     /** Answers the balance reads at the head, and settles checks from the cursor on. */
     void advance(DependencyGraph graph) {
-        for (Entry entry = head; entry != null && entry.observer != null; entry = head) {
-            entry.observer.onBalance(entry.token, account, entry.delta, entry.overdraftLimit, entry.state);
-            entry.observer = null;
+        while (observerCount > 0 && pool.getEntry(headId).isBalanceRead) {
+            Entry entry = pool.getEntry(headId);
+            Entry.Detail detail = entry.getDetail();
+            requireNonNull(detail.observer)
+                    .onBalance(detail.token, account, entry.delta, detail.overdraftLimit, detail.state);
+            detail.observer = null;
             observerCount--;
             resolve(entry, false);
         }
-        Entry entry = cursor;
-        while (entry != null && settle(entry, cursorBounds, graph) && !entry.closes) {
-            entry = unsettledCount == 0 && closeCount == 0 ? null : step(entry, cursorBounds);
-        }
-        cursor = entry;
-    }
-
-    /** If the cursor has not moved since the last call, settles what the bounds allow behind it. O(entries). */
-    void rescan(Bounds bounds, DependencyGraph graph) {
-        Entry entry = cursor;
-        boolean stalled = entry != null && entry.sequence == cursorSequenceAtRescan;
-        cursorSequenceAtRescan = entry == null ? -1 : entry.sequence;
-        stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
-        if (!stalled || !changedSinceRescan) {
-            return;
-        }
-        changedSinceRescan = false;
-        bounds.copyFrom(cursorBounds);
-        while (entry != null) {
-            settle(entry, bounds, graph);
-            entry = entry.closes ? null : step(entry, bounds);
-        }
-    }
-
-    private boolean settle(Entry entry, Bounds bounds, DependencyGraph graph) {
-        if (entry.code == Entry.SETTLED) {
-            return true;
-        }
-        long read = bounds.evaluate(entry.minimum, entry.maximum, entry.code, pool.exactOnly);
-        if (read == LegRead.UNSETTLED) {
-            return false;
-        }
-        entry.code = Entry.SETTLED;
-        unsettledCount--;
-        graph.addOwnRead(requireNonNull(entry.decision), entry.rank, read);
-        return true;
-    }
-
-    private static @Nullable Entry step(Entry entry, Bounds bounds) {
-        bounds.addUndecided(entry.amount);
-        Entry next = entry.next;
-        if (next != null) {
-            bounds.addCommitted(next.delta);
-        }
-        return next;
-    }
-
-    private void decideAmount(Entry entry, boolean committed) {
-        tailBounds.decide(entry.amount, committed);
-        if (cursor != null) {
-            changedSinceRescan = true;
-            if (entry.sequence < cursor.sequence) {
-                cursorBounds.decide(entry.amount, committed);
-            }
+        if (tracker != null) {
+            tracker.advanceCursor(graph);
         }
     }
 
     /** Every later check is still unsettled, because none is evaluated behind an undecided close. */
-    private static void failEntriesAfterClose(Entry close) {
-        for (Entry entry = close.next; entry != null; entry = entry.next) {
-            if (entry.observer != null) {
-                entry.overdraftLimit = close.overdraftLimit;
-                entry.state = Operation.STATE_CLOSED;
+    private void applyClose(Entry close) {
+        long overdraftLimit = close.getDetail().overdraftLimit;
+        pool.owner.onClosed(this, overdraftLimit);
+        for (int entryId = close.nextId; entryId != NONE; ) {
+            Entry entry = pool.getEntry(entryId);
+            if (entry.isBalanceRead) {
+                entry.getDetail().overdraftLimit = overdraftLimit;
+                entry.getDetail().state = Operation.STATE_CLOSED;
             } else if (entry.code != Entry.SETTLED && entry.code != Outcome.CONDITION_FAILED) {
-                entry.failWith(Outcome.ACCOUNT_CLOSED);
+                // No balance lies in the empty interval.
+                entry.setCheck(Outcome.ACCOUNT_CLOSED, 1, 0);
             }
+            entryId = entry.nextId;
         }
     }
 
-    private void link(Entry entry) {
-        if (tail == null) {
-            head = entry;
-        } else {
-            tail.next = entry;
-            entry.previous = tail;
+    private Entry createEntry(long position, long amount, int rank, int code, long minimum, long maximum) {
+        Entry entry = pool.takeEntry();
+        entry.position = position;
+        entry.amount = amount;
+        entry.rank = (byte) rank;
+        entry.code = Entry.SETTLED;
+        entry.closes = false;
+        entry.isBalanceRead = false;
+        if (code != Entry.SETTLED) {
+            entry.setCheck(code, minimum, maximum);
         }
-        tail = entry;
+        return entry;
+    }
+
+    private int linkEntry(Entry entry) {
+        entry.queueId = id;
+        entry.delta = tailDelta;
+        entry.previousId = tailId;
+        entry.nextId = NONE;
+        if (tailId == NONE) {
+            headId = entry.id;
+        } else {
+            pool.getEntry(tailId).nextId = entry.id;
+        }
+        tailId = entry.id;
+        tailDelta = 0;
         entryCount++;
-        if (chained && firstUnpublished == null) {
-            firstUnpublished = entry;
+        if (tracker == null && (entry.code != Entry.SETTLED || entry.closes)) {
+            tracker = new QueueTracker(this);
+            pool.trackers.add(tracker);
         }
-    }
-
-    private void unlink(Entry entry) {
-        if (entry.previous == null) {
-            head = entry.next;
-        } else {
-            entry.previous.next = entry.next;
+        if (tracker != null) {
+            tracker.onAppend(entry);
         }
-        if (entry.next == null) {
-            tail = entry.previous;
-        } else {
-            entry.next.previous = entry.previous;
-        }
-        entry.previous = null;
-        entry.next = null;
-        entryCount--;
+        addUndecided(entry.amount);
+        return pool.getHandle(entry);
     }
 }

@@ -6,7 +6,7 @@ package com.hexmoor.server.graph;
  * <p>Both are kept modulo 2^64. The true balance always fits in 64 bits, so the pair is a true interval whenever it
  * is narrower than 2^63 and does not span the wrap-around; otherwise it says nothing.
  */
-final class Bounds {
+sealed class Bounds permits AccountQueue {
     private static final long MAX_WIDTH = 1L << 30;
 
     private long low;

@@ -1,5 +1,7 @@
 package com.hexmoor.server.graph;
 
+import static com.hexmoor.server.graph.IdAllocator.NONE;
+
 import com.hexmoor.server.wire.ResultStream;
 
 /**
@@ -24,76 +26,62 @@ public final class ChainPublisher {
 
     /** Makes the next publication complete, for a receiver that starts with no reads and no chains. */
     public void restart() {
-        for (Decision decision = graph.getOldest(); decision != null; decision = decision.newer) {
-            decision.publishedReadBytes = 0;
-            if (!decision.unpublished) {
-                decision.unpublished = true;
-                graph.unpublishedDecisions.add(decision);
-            }
+        graph.unpublishedReads.clear();
+        for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
+            decision.writeOwnReads(graph.unpublishedReads.continueRecord(decision.position));
         }
         for (QueuePool pool : graph.pools) {
-            pool.trackedQueues.forEach(ChainPublisher::endChain);
+            pool.trackers.forEach(QueueTracker::endChain);
         }
     }
 
     public void publishReads(int ledger, ResultStream out) {
-        for (int index = 0; index < graph.unpublishedDecisions.size(); index++) {
-            Decision decision = graph.unpublishedDecisions.get(index);
-            decision.unpublished = false;
-            int offset = decision.publishedReadBytes;
-            int length = decision.ownReads.getLength() - offset;
-            if (decision.position != 0 && length > 0) {
-                out.addReads(decision.position, ledger, decision.ownReads.getArray(), offset, length);
-                decision.publishedReadBytes += length;
-            }
-        }
-        graph.unpublishedDecisions.clear();
+        graph.unpublishedReads.drainTo(out, ledger, graph);
     }
 
     public void publishChains(ResultStream out) {
         for (QueuePool pool : graph.pools) {
-            for (int index = 0; index < pool.trackedQueues.size(); index++) {
-                publishChain(pool.trackedQueues.get(index), out);
+            for (int index = 0; index < pool.trackers.size(); index++) {
+                publishChain(pool.trackers.get(index), out);
             }
         }
     }
 
-    private void publishChain(AccountQueue queue, ResultStream out) {
-        if (queue.unsettledCount > 0) {
-            queue.linksSinceUnsettled = 0;
-            if (!queue.chained) {
-                queue.chained = true;
-                queue.firstUnpublished = queue.head;
-                queue.linkCorrection = 0;
+    private void publishChain(QueueTracker tracker, ResultStream out) {
+        AccountQueue queue = tracker.queue;
+        if (tracker.unsettledCount > 0) {
+            tracker.linksSinceUnsettled = 0;
+            if (!tracker.chained) {
+                tracker.chained = true;
+                tracker.firstUnpublishedId = queue.headId;
+                tracker.linkCorrection = 0;
             }
-        } else if (queue.chained && queue.linksSinceUnsettled > 2 * queue.entryCount) {
+        } else if (tracker.chained && tracker.linksSinceUnsettled > 2 * queue.entryCount) {
             // By now, continuing has cost more than a restart of the chain would.
-            endChain(queue);
+            tracker.endChain();
             out.addChainEnd(queue.account);
         }
-        Entry entry = queue.firstUnpublished;
-        for (; entry != null && !entry.closes; entry = entry.next) {
-            queue.linkCorrection += entry.delta;
-            if (entry.decision != null) {
+        while (tracker.firstUnpublishedId != NONE) {
+            Entry entry = queue.pool.getEntry(tracker.firstUnpublishedId);
+            if (entry.closes) {
+                return;
+            }
+            tracker.linkCorrection += entry.delta;
+            if (!entry.isBalanceRead) {
                 out.addChainLink(
-                        entry.decision.position,
+                        entry.position,
                         queue.account,
-                        queue.linkCorrection,
+                        tracker.linkCorrection,
                         entry.amount,
                         entry.rank,
                         entry.code,
-                        entry.minimum,
-                        entry.maximum);
-                queue.linkCorrection = 0;
-                queue.linksSinceUnsettled++;
+                        entry.getMinimum(),
+                        entry.getMaximum());
+                tracker.linkCorrection = 0;
+                tracker.linksSinceUnsettled++;
                 linkCount++;
             }
+            tracker.firstUnpublishedId = entry.nextId;
         }
-        queue.firstUnpublished = entry;
-    }
-
-    private static void endChain(AccountQueue queue) {
-        queue.chained = false;
-        queue.firstUnpublished = null;
     }
 }

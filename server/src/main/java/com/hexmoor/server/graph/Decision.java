@@ -14,16 +14,11 @@ public final class Decision {
 
     private static final int CODE_BITS = 4;
 
+    private static final int PACKED_LEDGER_BITS = 12;
+    private static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
+
     /** 0 while the decision is in the pool. */
     public long position;
-
-    /** The participating ledgers, where the operation has several. */
-    public int[] participants = new int[6];
-
-    public int participantCount;
-
-    /** The reads of this node's own queues, in the encoding of a reads record. */
-    public final ByteWriter ownReads = new ByteWriter(32);
 
     /** Where the operation's record is: in a replica's history, or in a relay's window. */
     public long location;
@@ -39,24 +34,35 @@ public final class Decision {
     /** On a replica: the next repeat that waits for the same outcome. */
     public @Nullable Decision nextDuplicate;
 
+    // The ranks that have no read yet, as a bit set.
     long pendingLow;
     long pendingHigh;
+
+    // The ranks that this node's own state was read for, and the first failure among them.
+    long ownLow;
+    long ownHigh;
+    int ownFailure;
+
     int failure;
-    int knownOutcome;
-    int publishedReadBytes;
+    int shape;
+    short knownOutcome;
     boolean ready;
-    boolean unpublished;
 
-    @Nullable
-    Entry firstEntry;
+    final int id;
+    int firstEntryHandle;
+    int olderId;
+    int newerId;
+    int nextInBucketId;
 
-    @Nullable
-    Decision older;
+    private byte participantCount;
+    private long packedParticipants;
 
-    @Nullable
-    Decision newer;
+    /** The participants, if they do not fit in packedParticipants. */
+    private int @Nullable [] participants;
 
-    Decision() {}
+    Decision(int id) {
+        this.id = id;
+    }
 
     /** Orders the failure of the check at rank among an operation's failures: the smallest value counts. */
     public static int encodeFailure(int rank, long read) {
@@ -93,6 +99,7 @@ public final class Decision {
 
     /** Stops waiting for the checks that an operation of this shape lacks; see {@link OperationCodec#getShape}. */
     public void setShape(int shape) {
+        this.shape = shape;
         int legCount = OperationCodec.getLegCount(shape);
         long legs = legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
         long conditions = (1L << OperationCodec.getConditionCount(shape)) - 1;
@@ -102,28 +109,91 @@ public final class Decision {
                 | (legCount == 0 ? 1L << (Rank.ACCOUNT - Long.SIZE) : 0);
     }
 
+    /** Sets the participating ledgers of an operation that has several. */
     public void setParticipants(int[] ledgers, int count) {
-        if (count > participants.length) {
-            participants = Arrays.copyOf(participants, count);
+        participantCount = (byte) count;
+        long packed = 0;
+        int combinedBits = 0;
+        for (int index = 0; index < count; index++) {
+            packed |= (long) ledgers[index] << (index * PACKED_LEDGER_BITS);
+            combinedBits |= ledgers[index];
         }
-        System.arraycopy(ledgers, 0, participants, 0, count);
-        participantCount = count;
+        packedParticipants = packed;
+        if (count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0) {
+            participants = Arrays.copyOf(ledgers, count);
+        }
     }
 
-    public void markReadsPublished() {
-        publishedReadBytes = ownReads.getLength();
+    /** Returns 0 for an operation on one ledger. */
+    public int getParticipantCount() {
+        return participantCount;
+    }
+
+    public int getParticipant(int index) {
+        return participants != null
+                ? participants[index]
+                : (int) (packedParticipants >>> (index * PACKED_LEDGER_BITS)) & ((1 << PACKED_LEDGER_BITS) - 1);
     }
 
     public boolean hasEntries() {
-        return firstEntry != null;
+        return firstEntryHandle != IdAllocator.NONE;
     }
 
-    public @Nullable Decision getNewer() {
-        return newer;
+    /** Copies the participants to target, and returns their count. */
+    public int copyParticipants(int[] target) {
+        for (int index = 0; index < participantCount; index++) {
+            target[index] = getParticipant(index);
+        }
+        return participantCount;
+    }
+
+    /** Adds an own read that passed, which the caller publishes itself. Another ledger's reads must be pending. */
+    public void markPassed(int rank) {
+        addOwnRead(rank, LegRead.PASSED);
+    }
+
+    /**
+     * Writes this node's reads again, as the body of a reads record. Margins are not kept, so each is the bound nearest
+     * to 0. Reads after the first failure cannot affect the outcome, and are omitted.
+     */
+    public ByteWriter writeOwnReads(ByteWriter out) {
+        if (hasOwnRead(Rank.SHAPE)) {
+            writeRead(out, Rank.SHAPE, shape);
+        }
+        int failedRank = ownFailure >> CODE_BITS;
+        for (int rank = 0; rank <= Math.min(failedRank, Rank.ACCOUNT); rank++) {
+            if (rank == failedRank) {
+                writeRead(out, rank, LegRead.encodeFailure(ownFailure & ((1 << CODE_BITS) - 1)));
+            } else if (hasOwnRead(rank)) {
+                writeRead(out, rank, LegRead.PASSED);
+            }
+        }
+        return out;
+    }
+
+    static void writeRead(ByteWriter out, int rank, long read) {
+        out.writeByte(rank).writeSignedVarint(read);
+    }
+
+    /** Returns false if the reads so far neither decide the operation nor release its amounts. */
+    boolean needsUpdate() {
+        return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0;
     }
 
     int getFailedRank() {
         return failure >> CODE_BITS;
+    }
+
+    void addOwnRead(int rank, long read) {
+        if (rank < Long.SIZE) {
+            ownLow |= 1L << rank;
+        } else {
+            ownHigh |= 1L << (rank - Long.SIZE);
+        }
+        if (read < 0) {
+            ownFailure = Math.min(ownFailure, encodeFailure(rank, read));
+        }
+        addRead(rank, read);
     }
 
     void addRead(int rank, long read) {
@@ -136,7 +206,9 @@ public final class Decision {
         } else {
             pendingHigh &= ~(1L << (rank - Long.SIZE));
         }
-        failure = Math.min(failure, encodeFailure(rank, read));
+        if (read < 0) {
+            failure = Math.min(failure, encodeFailure(rank, read));
+        }
     }
 
     void addReads(ByteReader reads) {
@@ -148,7 +220,10 @@ public final class Decision {
     void reset(long newPosition) {
         position = newPosition;
         participantCount = 0;
-        ownReads.clear();
+        participants = null;
+        ownLow = 0;
+        ownHigh = 0;
+        ownFailure = NO_FAILURE;
         originalPosition = 0;
         originalTimeMillis = 0;
         nextDuplicate = null;
@@ -156,6 +231,9 @@ public final class Decision {
         pendingHigh = -1;
         failure = NO_FAILURE;
         knownOutcome = Outcome.UNDECIDED;
-        publishedReadBytes = 0;
+    }
+
+    private boolean hasOwnRead(int rank) {
+        return ((rank < Long.SIZE ? ownLow >>> rank : ownHigh >>> (rank - Long.SIZE)) & 1) != 0;
     }
 }

@@ -1,13 +1,15 @@
 package com.hexmoor.server.graph;
 
+import static com.hexmoor.server.graph.IdAllocator.NONE;
 import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
-import java.util.ArrayList;
+import com.hexmoor.server.runtime.WorkerPool;
+import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,62 +29,67 @@ public final class DependencyGraph {
         default void onChainEnd(long account) {}
     }
 
-    final List<QueuePool> pools;
-
-    /** The decisions that may have own reads that are not yet published. */
-    final ArrayList<Decision> unpublishedDecisions = new ArrayList<>();
+    final QueuePool[] pools;
+    final ReadBuffer unpublishedReads = new ReadBuffer();
 
     private final Listener listener;
     private final boolean publishesReads;
-    private final Long2ObjectHashMap<Decision> decisions = new Long2ObjectHashMap<>(16, 0.4f);
-    private final ArrayList<Decision> freeDecisions = new ArrayList<>();
-    private final ArrayList<Decision> readyDecisions = new ArrayList<>();
+    private final int poolIndexBits;
+    private final DecisionTable decisions = new DecisionTable();
+    private final IntArrayList readyIds = new IntArrayList();
     private final ByteReader readsReader = new ByteReader();
     private final Bounds rescanBounds = new Bounds();
-    private @Nullable Decision oldest;
-    private @Nullable Decision newest;
 
+    /** By entry handle, the next entry of the same decision. Deciding thus reads no entry, which a worker may cache. */
+    private int[] nextHandles = new int[16];
+
+    /** The pools must have no entries yet. */
     public DependencyGraph(List<QueuePool> pools, boolean publishesReads, Listener listener) {
-        this.pools = pools;
+        this.pools = pools.toArray(QueuePool[]::new);
         this.publishesReads = publishesReads;
         this.listener = listener;
+        poolIndexBits = Integer.SIZE - Integer.numberOfLeadingZeros(pools.size() - 1);
+        for (int index = 0; index < pools.size(); index++) {
+            pools.get(index).index = index;
+            pools.get(index).indexBits = poolIndexBits;
+        }
     }
 
     public int getUndecidedCount() {
-        return decisions.size();
+        return decisions.getCount();
     }
 
     /** Returns the undecided operation that was created first. */
     public @Nullable Decision getOldest() {
-        return oldest;
+        return decisions.getOldest();
+    }
+
+    /** Returns the undecided operation that was created next after decision. */
+    public @Nullable Decision getNewer(Decision decision) {
+        return decisions.getNewer(decision);
     }
 
     public @Nullable Decision findDecision(long position) {
-        return decisions.get(position);
+        return decisions.findDecision(position);
     }
 
     /** Creates a decision that waits for every rank until it is given a shape. */
     public Decision createDecision(long position) {
-        Decision decision = freeDecisions.isEmpty() ? new Decision() : freeDecisions.removeLast();
-        decision.reset(position);
-        decisions.put(position, decision);
-        if (newest == null) {
-            oldest = decision;
-        } else {
-            newest.newer = decision;
-            decision.older = newest;
-        }
-        newest = decision;
-        return decision;
+        return decisions.createDecision(position);
     }
 
-    public void attach(Decision decision, Entry entry) {
-        entry.decision = decision;
-        entry.nextOfDecision = decision.firstEntry;
-        decision.firstEntry = entry;
+    /** Makes an entry, by the handle that its queue returned, part of decision. */
+    public void attach(Decision decision, int entryHandle) {
+        addEntry(decision, entryHandle);
         if (decision.failure != Decision.NO_FAILURE) {
             markReady(decision);
         }
+    }
+
+    /** Has the next drain resolve an entry that belongs to no decision. */
+    public void decideEntry(int entryHandle, boolean committed) {
+        int id = entryHandle >>> poolIndexBits;
+        getPool(entryHandle).decidedIds.addInt(committed ? id : ~id);
     }
 
     /** Has the next drain evaluate the checks that were appended to queue without evaluation. */
@@ -92,19 +99,21 @@ public final class DependencyGraph {
 
     /** Adds a read of this node's own state. */
     public void addOwnRead(Decision decision, int rank, long read) {
-        decision.ownReads.writeByte(rank).writeSignedVarint(read);
-        decision.addRead(rank, read);
-        markReady(decision);
-        if (publishesReads && !decision.unpublished) {
-            decision.unpublished = true;
-            unpublishedDecisions.add(decision);
+        decision.addOwnRead(rank, read);
+        if (decision.needsUpdate()) {
+            markReady(decision);
+        }
+        if (publishesReads) {
+            Decision.writeRead(unpublishedReads.continueRecord(decision.position), rank, read);
         }
     }
 
     /** Adds the body of a reads record. Repeated reads, from any replica, change nothing. */
     public void addRemoteReads(Decision decision, byte[] bytes, int offset, int length) {
         decision.addReads(readsReader.wrap(bytes, offset, length));
-        markReady(decision);
+        if (decision.needsUpdate()) {
+            markReady(decision);
+        }
     }
 
     /** Adds every read that decision lacks, given the smallest of them. */
@@ -117,33 +126,44 @@ public final class DependencyGraph {
 
     /** Decides an operation by an outcome that was computed elsewhere. */
     public void addOutcome(Decision decision, int outcome) {
-        decision.knownOutcome = outcome;
+        decision.knownOutcome = (short) outcome;
         markReady(decision);
     }
 
     /** Propagates until nothing more can be settled or decided. */
     public void drain() {
-        boolean advanced = true;
-        while (advanced) {
-            for (int index = 0; index < readyDecisions.size(); index++) {
-                update(readyDecisions.get(index));
+        do {
+            updateReadyDecisions();
+            for (QueuePool pool : pools) {
+                pool.resolveDecidedEntries();
+                advanceDirtyQueues(pool);
             }
-            readyDecisions.clear();
-            advanced = false;
-            for (int index = 0; index < pools.size(); index++) {
-                advanced |= advanceDirtyQueues(pools.get(index));
-            }
+        } while (!readyIds.isEmpty());
+    }
+
+    /** Like {@link #drain}; workers resolve the entries that are decided at once, if there are minEntryCount. */
+    public void drainOnWorkers(WorkerPool workers, int minEntryCount) {
+        updateReadyDecisions();
+        int entryCount = 0;
+        for (QueuePool pool : pools) {
+            entryCount += pool.decidedIds.size();
         }
+        if (entryCount >= minEntryCount) {
+            workers.runAll(pools.length, index -> pools[index].resolveDecidedEntries());
+        }
+        drain();
     }
 
     /** Settles what it can behind the checks that have not moved since the last call, and drains. */
     public void rescan() {
         drain();
         for (QueuePool pool : pools) {
-            pool.trackedQueues.removeIf(queue -> {
-                queue.rescan(rescanBounds, this);
-                queue.tracked = queue.unsettledCount > 0 || queue.chained;
-                return !queue.tracked;
+            pool.trackers.removeIf(tracker -> {
+                tracker.rescan(rescanBounds, this);
+                if (!tracker.isBlocked() && !tracker.chained) {
+                    tracker.queue.tracker = null;
+                }
+                return tracker.queue.tracker == null;
             });
         }
         drain();
@@ -153,12 +173,12 @@ public final class DependencyGraph {
     public int findSaturatedAccounts(int limit, List<Long> accounts) {
         int stalledCheckCount = 0;
         for (QueuePool pool : pools) {
-            for (AccountQueue queue : pool.trackedQueues) {
+            for (QueueTracker tracker : pool.trackers) {
                 // A queue that is merely long, and moves, is no reason to refuse work.
-                if (queue.stalledRescanCount >= 20) {
-                    stalledCheckCount += queue.unsettledCount;
-                    if (queue.unsettledCount >= limit) {
-                        accounts.add(queue.account);
+                if (tracker.stalledRescanCount >= 20) {
+                    stalledCheckCount += tracker.unsettledCount;
+                    if (tracker.unsettledCount >= limit) {
+                        accounts.add(tracker.queue.account);
                     }
                 }
             }
@@ -168,16 +188,18 @@ public final class DependencyGraph {
 
     /** Removes every entry of a queue without deciding its operations. */
     public void discardEntries(AccountQueue queue) {
-        for (Entry entry = queue.head; entry != null; entry = queue.head) {
-            Decision decision = requireNonNull(entry.decision);
-            if (decision.firstEntry == entry) {
-                decision.firstEntry = entry.nextOfDecision;
+        while (!queue.isEmpty()) {
+            Entry entry = queue.pool.getEntry(queue.headId);
+            Decision decision = getDecision(entry.position);
+            int handle = queue.pool.getHandle(entry);
+            if (decision.firstEntryHandle == handle) {
+                decision.firstEntryHandle = nextHandles[handle];
             } else {
-                Entry previous = requireNonNull(decision.firstEntry);
-                while (previous.nextOfDecision != entry) {
-                    previous = requireNonNull(previous.nextOfDecision);
+                int previous = decision.firstEntryHandle;
+                while (nextHandles[previous] != handle) {
+                    previous = nextHandles[previous];
                 }
-                previous.nextOfDecision = entry.nextOfDecision;
+                nextHandles[previous] = nextHandles[handle];
             }
             queue.resolve(entry, false);
         }
@@ -185,28 +207,37 @@ public final class DependencyGraph {
 
     /** Recycles a decision that has no entries. The graph must be drained. */
     public void removeDecision(Decision decision) {
-        decisions.remove(decision.position);
-        if (decision.older == null) {
-            oldest = decision.newer;
-        } else {
-            decision.older.newer = decision.newer;
+        decisions.removeDecision(decision);
+    }
+
+    Decision getDecision(long position) {
+        return requireNonNull(decisions.findDecision(position));
+    }
+
+    private QueuePool getPool(int entryHandle) {
+        return pools[entryHandle & ((1 << poolIndexBits) - 1)];
+    }
+
+    private void addEntry(Decision decision, int entryHandle) {
+        if (entryHandle >= nextHandles.length) {
+            nextHandles = Arrays.copyOf(nextHandles, 2 * entryHandle);
         }
-        if (decision.newer == null) {
-            newest = decision.older;
-        } else {
-            decision.newer.older = decision.older;
-        }
-        decision.older = null;
-        decision.newer = null;
-        decision.position = 0;
-        freeDecisions.add(decision);
+        nextHandles[entryHandle] = decision.firstEntryHandle;
+        decision.firstEntryHandle = entryHandle;
     }
 
     private void markReady(Decision decision) {
         if (!decision.ready) {
             decision.ready = true;
-            readyDecisions.add(decision);
+            readyIds.addInt(decision.id);
         }
+    }
+
+    private void updateReadyDecisions() {
+        for (int index = 0; index < readyIds.size(); index++) {
+            update(decisions.getById(readyIds.getInt(index)));
+        }
+        readyIds.clear();
     }
 
     private void update(Decision decision) {
@@ -223,53 +254,48 @@ public final class DependencyGraph {
             outcome = decision.knownOutcome;
         }
         if (outcome != Outcome.UNDECIDED) {
-            resolveEntries(decision, outcome == Outcome.COMMITTED, 0);
+            for (int handle = decision.firstEntryHandle; handle != NONE; handle = nextHandles[handle]) {
+                decideEntry(handle, outcome == Outcome.COMMITTED);
+            }
+            decision.firstEntryHandle = NONE;
             listener.onDecided(decision, outcome);
             removeDecision(decision);
         } else if (decision.failure != Decision.NO_FAILURE) {
-            // The operation cannot commit, so its amounts stop widening bounds; only the reported code is open.
-            resolveEntries(decision, false, decision.getFailedRank());
+            releaseAmounts(decision);
         }
     }
 
-    /** Resolves decision's entries, except that unsettled checks below keptRankLimit stay without their amounts. */
-    private static void resolveEntries(Decision decision, boolean committed, int keptRankLimit) {
-        Entry entry = decision.firstEntry;
-        decision.firstEntry = null;
-        while (entry != null) {
-            Entry next = entry.nextOfDecision;
-            AccountQueue queue = entry.getQueue();
-            if (entry.code != Entry.SETTLED && entry.rank < keptRankLimit) {
+    /** The operation cannot commit, so it keeps only the unsettled checks that could change the reported code. */
+    private void releaseAmounts(Decision decision) {
+        int handle = decision.firstEntryHandle;
+        decision.firstEntryHandle = NONE;
+        for (int next; handle != NONE; handle = next) {
+            next = nextHandles[handle];
+            QueuePool pool = getPool(handle);
+            Entry entry = pool.getEntry(handle >>> poolIndexBits);
+            if (entry.code != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
+                AccountQueue queue = pool.getQueue(entry.queueId);
                 queue.abortAmount(entry);
-                entry.nextOfDecision = decision.firstEntry;
-                decision.firstEntry = entry;
+                pool.markDirty(queue);
+                addEntry(decision, handle);
             } else {
-                if (entry.closes && committed) {
-                    queue.pool.owner.onClosed(queue, entry);
-                }
-                queue.resolve(entry, committed);
+                decideEntry(handle, false);
             }
-            if (queue.needsAdvance()) {
-                queue.pool.markDirty(queue);
-            }
-            entry = next;
         }
     }
 
-    private boolean advanceDirtyQueues(QueuePool pool) {
-        boolean advanced = !pool.dirtyIds.isEmpty();
+    private void advanceDirtyQueues(QueuePool pool) {
         while (!pool.dirtyIds.isEmpty()) {
             AccountQueue queue = pool.getQueue(pool.dirtyIds.popInt());
             queue.dirty = false;
             queue.advance(this);
             if (queue.isEmpty()) {
-                if (queue.chained) {
-                    queue.chained = false;
+                if (queue.tracker != null && queue.tracker.chained) {
+                    queue.tracker.endChain();
                     listener.onChainEnd(queue.account);
                 }
                 pool.owner.onEmpty(queue);
             }
         }
-        return advanced;
     }
 }

@@ -2,66 +2,78 @@ package com.hexmoor.server.graph;
 
 import org.jspecify.annotations.Nullable;
 
-/** One undecided leg, condition or update in an account's queue, or a balance read that waits behind those. */
+/**
+ * One undecided leg, condition or update in an account's queue, or a balance read that waits behind those. Records
+ * link to each other by id: references would cost write barriers, and would let the collector reorder the records.
+ */
 public final class Entry {
     /** The code of an entry whose check is settled, or that has none. */
     public static final int SETTLED = 0;
 
+    /** The fields that a leg with a settled check does not use. */
+    static final class Detail {
+        /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. */
+        long minimum;
+
+        long maximum;
+
+        /** The account's limit and state as of the entry, for a close or a balance read. */
+        long overdraftLimit;
+
+        int state;
+
+        @Nullable
+        BalanceObserver observer;
+
+        long token;
+    }
+
+    final int id;
+    int queueId;
+    int previousId;
+    int nextId;
+
+    /** The operation's position; for a balance read, a value that separates earlier operations from later ones. */
+    long position;
+
     /** The amount that the operation adds to the balance if it commits. */
-    public long amount;
-
-    /** The check: the balance before this entry must lie in [minimum, maximum], or it fails with code. */
-    public long minimum;
-
-    public long maximum;
-    public int code;
-    public int rank;
-
-    /** Whether the operation closes the account, so that later entries cannot know the account's state. */
-    public boolean closes;
-
-    /** The account's limit and state as of this entry, for a close or a balance read. */
-    public long overdraftLimit;
-
-    public int state;
-
-    @Nullable
-    BalanceObserver observer;
-
-    long token;
+    long amount;
 
     /** The committed amounts between the previous entry and this one; for the head, the exact balance before it. */
     long delta;
 
-    long sequence;
-    int queueId;
+    byte code;
+    byte rank;
 
-    @Nullable
-    Entry previous;
+    /** Whether the operation closes the account, so that later entries cannot know the account's state. */
+    boolean closes;
 
-    @Nullable
-    Entry next;
+    boolean isBalanceRead;
 
-    @Nullable
-    Decision decision;
+    private @Nullable Detail detail;
 
-    @Nullable
-    Entry nextOfDecision;
-
-    final QueuePool pool;
-
-    Entry(QueuePool pool) {
-        this.pool = pool;
+    Entry(int id) {
+        this.id = id;
     }
 
-    public AccountQueue getQueue() {
-        return pool.getQueue(queueId);
+    Detail getDetail() {
+        if (detail == null) {
+            detail = new Detail();
+        }
+        return detail;
     }
 
-    /** Makes the check fail with failureCode whatever the balance. */
-    void failWith(int failureCode) {
-        minimum = 1;
-        maximum = 0;
-        code = failureCode;
+    long getMinimum() {
+        return code == SETTLED ? Long.MIN_VALUE : getDetail().minimum;
+    }
+
+    long getMaximum() {
+        return code == SETTLED ? Long.MAX_VALUE : getDetail().maximum;
+    }
+
+    void setCheck(int failureCode, long minimum, long maximum) {
+        code = (byte) failureCode;
+        getDetail().minimum = minimum;
+        getDetail().maximum = maximum;
     }
 }

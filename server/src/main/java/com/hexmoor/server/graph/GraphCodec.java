@@ -1,7 +1,5 @@
 package com.hexmoor.server.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -13,15 +11,17 @@ public final class GraphCodec {
 
     /** Encodes a drained graph. */
     public static void encode(DependencyGraph graph, ByteWriter out) {
+        var ownReads = new ByteWriter();
         out.writeVarint(graph.getUndecidedCount());
-        for (Decision decision = graph.getOldest(); decision != null; decision = decision.newer) {
+        for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             out.writeVarint(decision.position).writeVarint(decision.location);
             out.writeVarint(decision.originalPosition).writeVarint(decision.originalTimeMillis);
             out.writeLong(decision.pendingLow).writeLong(decision.pendingHigh).writeInt(decision.failure);
-            out.writeVarint(decision.ownReads.getLength()).writeBytes(decision.ownReads);
-            out.writeVarint(decision.participantCount);
-            for (int index = 0; index < decision.participantCount; index++) {
-                out.writeVarint(decision.participants[index]);
+            decision.writeOwnReads(ownReads.clear());
+            out.writeVarint(ownReads.getLength()).writeBytes(ownReads);
+            out.writeVarint(decision.getParticipantCount());
+            for (int index = 0; index < decision.getParticipantCount(); index++) {
+                out.writeVarint(decision.getParticipant(index));
             }
         }
         for (QueuePool pool : graph.pools) {
@@ -41,8 +41,9 @@ public final class GraphCodec {
             decision.pendingLow = in.readLong();
             decision.pendingHigh = in.readLong();
             decision.failure = in.readInt();
-            byte[] ownReads = in.readSizedBytes();
-            decision.ownReads.writeBytes(ownReads, 0, ownReads.length);
+            for (ByteReader ownReads = in.readSection(); ownReads.hasRemaining(); ) {
+                decision.addOwnRead(ownReads.readByte(), ownReads.readSignedVarint());
+            }
             int participantCount = in.readCount();
             for (int index = 0; index < participantCount; index++) {
                 participants[index] = in.readVarintAsInt();
@@ -57,13 +58,15 @@ public final class GraphCodec {
     private static void encodeQueue(AccountQueue queue, ByteWriter out) {
         out.writeVarint(queue.account);
         long delta = 0;
-        for (Entry entry = queue.head; entry != null; entry = entry.next) {
+        for (int id = queue.headId; id != IdAllocator.NONE; ) {
+            Entry entry = queue.pool.getEntry(id);
+            id = entry.nextId;
             delta += entry.delta;
-            if (entry.decision != null) {
-                out.writeVarint(entry.decision.position).writeSignedVarint(delta);
+            if (!entry.isBalanceRead) {
+                out.writeVarint(entry.position).writeSignedVarint(delta);
                 out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.code);
-                out.writeSignedVarint(entry.minimum).writeSignedVarint(entry.maximum);
-                out.writeBoolean(entry.closes).writeVarint(entry.closes ? entry.overdraftLimit : 0);
+                out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
+                out.writeBoolean(entry.closes).writeVarint(entry.closes ? entry.getDetail().overdraftLimit : 0);
                 delta = 0;
             }
         }
@@ -78,15 +81,18 @@ public final class GraphCodec {
                 queue.pool.markDirty(queue);
                 return;
             }
-            Entry entry = queue.append(
-                    in.readSignedVarint(),
-                    in.readByte(),
-                    in.readByte(),
-                    in.readSignedVarint(),
-                    in.readSignedVarint(),
-                    in.readBoolean());
-            entry.overdraftLimit = in.readVarint();
-            graph.attach(requireNonNull(graph.findDecision(position)), entry);
+            long amount = in.readSignedVarint();
+            int rank = in.readByte();
+            int code = in.readByte();
+            long minimum = in.readSignedVarint();
+            long maximum = in.readSignedVarint();
+            boolean closes = in.readBoolean();
+            long overdraftLimit = in.readVarint();
+            graph.attach(
+                    graph.getDecision(position),
+                    closes
+                            ? queue.appendClose(position, code, minimum, maximum, overdraftLimit)
+                            : queue.append(position, amount, rank, code, minimum, maximum));
         }
     }
 }

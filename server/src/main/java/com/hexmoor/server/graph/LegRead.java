@@ -13,7 +13,9 @@ public final class LegRead {
     public static final long PASSED = 0;
 
     private static final int CODE_BITS = 4;
-    private static final long MAX_MARGIN = 1L << 58;
+
+    /** A larger margin is reported as this one, so that a read takes at most 4 bytes as a varint. */
+    private static final long MAX_MARGIN = (1 << 23) - 1;
 
     private LegRead() {}
 

@@ -1,35 +1,41 @@
 package com.hexmoor.server.graph;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 
-/** The queues and entries of one worker's accounts, recycled. One thread uses it at a time. */
+/**
+ * The queues and entries of one worker's accounts, recycled. One thread uses it at a time. Outside the pool, an entry
+ * is named by a positive handle: its id above the pool's index in the graph.
+ */
 public final class QueuePool {
-    /** What the owner of the accounts does when their queues change. */
+    /** What the owner of the accounts does when their queues change. A worker may call it. */
     public interface Owner {
         /** The last entry is gone; the owner may release queue. */
         void onEmpty(AccountQueue queue);
 
-        /** The close that entry stands for has committed. */
-        void onClosed(AccountQueue queue, Entry entry);
+        /** A close of queue's account has committed. */
+        void onClosed(AccountQueue queue, long overdraftLimit);
     }
 
     final boolean exactOnly;
     final Owner owner;
     final IntArrayList dirtyIds = new IntArrayList();
+    final List<QueueTracker> trackers = new ArrayList<>();
 
-    /** The queues that have, or recently had, unsettled checks. */
-    final List<AccountQueue> trackedQueues = new ArrayList<>();
+    /** The entries that {@link #resolveDecidedEntries} will resolve: the id if committed, or else its complement. */
+    final IntArrayList decidedIds = new IntArrayList();
 
-    private final IntArrayList freeIds = new IntArrayList();
-    private final ArrayList<Entry> freeEntries = new ArrayList<>();
-    private AccountQueue[] queues = new AccountQueue[16];
+    // Set by the graph.
+    int index;
+    int indexBits;
 
-    /** Id 0 is never used, so that an account's tag can mean "no queue". */
-    private int idLimit = 1;
+    private final IdAllocator queueIds = new IdAllocator();
+    private final IdAllocator entryIds = new IdAllocator();
+    private final Bounds widenedBounds = new Bounds();
+    private AccountQueue[] queues = {};
+    private Entry[] entries = {new Entry(IdAllocator.NONE)};
 
     public QueuePool(Scheduling scheduling, Owner owner) {
         this.exactOnly = scheduling == Scheduling.LOCKS;
@@ -40,64 +46,88 @@ public final class QueuePool {
         return queues[id];
     }
 
+    /** Returns an empty queue. Its id is never 0, so that an account's tag can mean "no queue". */
     public AccountQueue takeQueue(long account, long balance) {
-        if (freeIds.isEmpty()) {
-            if (idLimit == queues.length) {
-                queues = Arrays.copyOf(queues, idLimit * 2);
-            }
-            queues[idLimit] = new AccountQueue(this, idLimit);
-            freeIds.addInt(idLimit++);
+        int id = queueIds.allocateId();
+        if (id >= queues.length) {
+            queues = RecordArrays.growToInclude(queues, id, added -> new AccountQueue(this, added));
         }
-        AccountQueue queue = queues[freeIds.popInt()];
+        AccountQueue queue = queues[id];
         queue.reset(account, balance);
         return queue;
     }
 
     /** Recycles an empty queue. */
     public void releaseQueue(AccountQueue queue) {
-        freeIds.addInt(queue.id);
+        queueIds.releaseId(queue.id);
     }
 
-    /** Commits an entry that has no decision yet, on the owning worker's thread. */
-    public void commit(Entry entry) {
-        AccountQueue queue = entry.getQueue();
-        queue.resolve(entry, true);
-        if (queue.isEmpty() && !queue.chained && !queue.dirty) {
-            owner.onEmpty(queue);
-        } else if (queue.needsAdvance()) {
-            markDirty(queue);
+    /**
+     * Evaluates a check as if undecided debits and credits of the given total magnitudes followed the account's queue,
+     * or followed balance if queueId is 0. A magnitude of Long.MAX_VALUE stands for any larger one.
+     */
+    public long evaluateWidened(
+            int queueId, long balance, long debits, long credits, long minimum, long maximum, int code) {
+        if (queueId == IdAllocator.NONE) {
+            widenedBounds.reset(balance);
+        } else if (queues[queueId].hasUndecidedClose()) {
+            return LegRead.UNSETTLED;
+        } else {
+            widenedBounds.copyFrom(queues[queueId]);
         }
+        widenedBounds.addUndecided(-debits);
+        widenedBounds.addUndecided(credits);
+        return widenedBounds.evaluate(minimum, maximum, code, exactOnly);
     }
 
     public void visitQueues(Consumer<AccountQueue> visitor) {
-        for (int id = 1; id < idLimit; id++) {
-            if (!queues[id].isEmpty()) {
-                visitor.accept(queues[id]);
+        for (AccountQueue queue : queues) {
+            if (!queue.isEmpty()) {
+                visitor.accept(queue);
             }
         }
     }
 
+    Entry getEntry(int id) {
+        return entries[id];
+    }
+
+    int getHandle(Entry entry) {
+        return entry.id << indexBits | index;
+    }
+
     Entry takeEntry() {
-        return freeEntries.isEmpty() ? new Entry(this) : freeEntries.removeLast();
+        int id = entryIds.allocateId();
+        if (id >= entries.length) {
+            entries = RecordArrays.growToInclude(entries, id, Entry::new);
+        }
+        return entries[id];
     }
 
     void releaseEntry(Entry entry) {
-        entry.decision = null;
-        entry.nextOfDecision = null;
-        freeEntries.add(entry);
+        entryIds.releaseId(entry.id);
+    }
+
+    /** Touches only this pool and its owner, so pools may run it concurrently. */
+    void resolveDecidedEntries() {
+        for (int item = 0; item < decidedIds.size(); item++) {
+            int decidedId = decidedIds.getInt(item);
+            Entry entry = entries[decidedId < 0 ? ~decidedId : decidedId];
+            AccountQueue queue = queues[entry.queueId];
+            queue.resolve(entry, decidedId > 0);
+            if (queue.needsAdvance()) {
+                markDirty(queue);
+            } else if (queue.isEmpty() && !queue.dirty) {
+                owner.onEmpty(queue);
+            }
+        }
+        decidedIds.clear();
     }
 
     void markDirty(AccountQueue queue) {
         if (!queue.dirty) {
             queue.dirty = true;
             dirtyIds.addInt(queue.id);
-        }
-    }
-
-    void track(AccountQueue queue) {
-        if (!queue.tracked) {
-            queue.tracked = true;
-            trackedQueues.add(queue);
         }
     }
 }

@@ -11,7 +11,6 @@ import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
-import org.agrona.collections.IntArrayList;
 
 /**
  * The accounts that one worker owns, and the rules for checking and changing them.
@@ -20,10 +19,11 @@ import org.agrona.collections.IntArrayList;
  * executed operation and assuming that no undecided close commits.
  */
 final class AccountShard implements QueuePool.Owner {
-    static final int PREFETCH_RUN = 512;
+    private static final int PREFETCH_RUN = 512;
 
     final AccountTable table = new AccountTable();
     final QueuePool queues;
+    final PlanVolumes volumes = new PlanVolumes();
 
     private final long[] prefetchNumbers = new long[PREFETCH_RUN];
 
@@ -46,38 +46,47 @@ final class AccountShard implements QueuePool.Owner {
         return BigInteger.valueOf(issuedUpper).shiftLeft(32).add(BigInteger.valueOf(issuedLower));
     }
 
-    /**
-     * Loads the accounts of up to PREFETCH_RUN of plan's checks, from start on in checkIndexes, and returns where it
-     * stopped. Independent loads overlap their cache misses, which evaluation would take one at a time.
-     */
-    int prefetch(Plan plan, IntArrayList checkIndexes, int start) {
-        int count = Math.min(checkIndexes.size() - start, PREFETCH_RUN);
-        for (int item = 0; item < count; item++) {
-            prefetchNumbers[item] = plan.checks[checkIndexes.getInt(start + item)].account;
+    /** Loads the checks' accounts. Independent loads overlap cache misses, which evaluation would take one at a time. */
+    void prefetchAccounts(PlanShard planShard) {
+        for (int start = 0; start < planShard.checkCount; start += PREFETCH_RUN) {
+            int count = Math.min(planShard.checkCount - start, PREFETCH_RUN);
+            for (int item = 0; item < count; item++) {
+                prefetchNumbers[item] = planShard.checks[start + item].account;
+            }
+            prefetchSum += table.prefetchAll(prefetchNumbers, count);
         }
-        prefetchSum += table.prefetchAll(prefetchNumbers, count);
-        return start + count;
     }
 
     /** Sets check's read as of the last executed operation, and changes nothing. */
     void evaluate(PlannedCheck check) {
-        long slot = table.find(check.account);
-        check.slot = slot;
-        if (slot < 0 || check.kind == PlannedCheck.OPEN) {
-            // The id check has already rejected a second open.
-            check.read =
-                    check.kind == PlannedCheck.OPEN ? LegRead.PASSED : LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
+        if (!prepareCheck(check)) {
             return;
         }
-        if (check.kind != PlannedCheck.CONDITION) {
-            setInterval(check, slot);
-        }
-        int queueId = table.getQueue(slot);
+        int queueId = table.getQueue(check.slot);
         if (queueId == 0) {
-            long balance = table.getBalance(slot);
+            long balance = table.getBalance(check.slot);
             check.read = LegRead.evaluate(balance, balance, check.minimum, check.maximum, check.code);
         } else {
             check.read = queues.getQueue(queueId).evaluate(check.minimum, check.maximum, check.code);
+        }
+    }
+
+    /** Like {@link #evaluate}, as if the amounts in volumes were undecided; then adds check's amount to them. */
+    void evaluateWithVolumes(PlannedCheck check) {
+        if (!prepareCheck(check)) {
+            return;
+        }
+        int offset = volumes.getOffset(check.account);
+        check.read = queues.evaluateWidened(
+                table.getQueue(check.slot),
+                table.getBalance(check.slot),
+                volumes.getDebits(offset),
+                volumes.getCredits(offset),
+                check.minimum,
+                check.maximum,
+                check.code);
+        if (!LegRead.isFailure(check.read)) {
+            volumes.addAmount(offset, check.amount);
         }
     }
 
@@ -101,20 +110,25 @@ final class AccountShard implements QueuePool.Owner {
         }
     }
 
-    /** Queues an evaluated check whose operation is undecided, unless nothing can depend on it. */
-    void enqueue(PlannedCheck check) {
+    /**
+     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it.
+     *
+     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     */
+    void enqueue(PlannedCheck check, long position, boolean rejected) {
         boolean unsettled = check.read == LegRead.UNSETTLED;
-        if (!unsettled && (check.amount == 0 || LegRead.isFailure(check.read))) {
+        long amount = rejected ? 0 : check.amount;
+        if (!unsettled && (amount == 0 || LegRead.isFailure(check.read))) {
             return;
         }
-        boolean closes = check.kind == PlannedCheck.UPDATE && check.state == Operation.STATE_CLOSED;
+        AccountQueue queue = getOrCreateQueue(check.account, check.slot);
         int code = unsettled ? check.code : Entry.SETTLED;
-        Entry entry = getOrCreateQueue(check.account, check.slot)
-                .append(check.amount, check.rank, code, check.minimum, check.maximum, closes);
-        check.entry = entry;
-        if (closes) {
-            entry.overdraftLimit = getNewLimit(check);
-        } else if (check.kind == PlannedCheck.UPDATE && check.code != Outcome.ACCOUNT_CLOSED) {
+        if (check.kind == PlannedCheck.UPDATE && check.state == Operation.STATE_CLOSED) {
+            check.entryHandle = queue.appendClose(position, code, check.minimum, check.maximum, getNewLimit(check));
+            return;
+        }
+        check.entryHandle = queue.append(position, amount, check.rank, code, check.minimum, check.maximum);
+        if (check.kind == PlannedCheck.UPDATE && check.code != Outcome.ACCOUNT_CLOSED) {
             // Only an undecided close can still reject this update, and that close would restore the limit.
             apply(check);
         }
@@ -162,8 +176,23 @@ final class AccountShard implements QueuePool.Owner {
     }
 
     @Override
-    public void onClosed(AccountQueue queue, Entry entry) {
-        table.setTerms(table.find(queue.getAccount()), entry.overdraftLimit, Operation.STATE_CLOSED);
+    public void onClosed(AccountQueue queue, long overdraftLimit) {
+        table.setTerms(table.find(queue.getAccount()), overdraftLimit, Operation.STATE_CLOSED);
+    }
+
+    /** Sets check's slot and interval, and returns true; if no balance matters, sets its read and returns false. */
+    private boolean prepareCheck(PlannedCheck check) {
+        check.slot = table.find(check.account);
+        if (check.slot < 0 || check.kind == PlannedCheck.OPEN) {
+            // The id check has already rejected a second open.
+            check.read =
+                    check.kind == PlannedCheck.OPEN ? LegRead.PASSED : LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
+            return false;
+        }
+        if (check.kind != PlannedCheck.CONDITION) {
+            setInterval(check, check.slot);
+        }
+        return true;
     }
 
     private AccountQueue getOrCreateQueue(long account, long slot) {

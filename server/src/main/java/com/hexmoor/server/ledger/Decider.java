@@ -46,7 +46,7 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         int failure = operation.expired ? Decision.encodeFailure(Rank.EXPIRY, EXPIRED_READ) : Decision.NO_FAILURE;
         boolean complete = !operation.multiLedger;
         for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.checks[index];
+            PlannedCheck check = plan.getCheck(index);
             if (check.read < 0) {
                 complete &= check.read != LegRead.UNSETTLED;
                 failure = Math.min(failure, Decision.encodeFailure(check.rank, check.read));
@@ -71,36 +71,31 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         Decision decision = createDecision(operation);
         decision.setShape(operation.shape);
         if (operation.multiLedger) {
-            reader.wrap(plan.bytes, operation.bodyOffset, operation.payloadLength);
+            reader.wrap(plan.input.bytes, operation.bodyOffset, operation.bodyLength);
             decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
         } else {
             graph.addOwnRead(decision, Rank.SHAPE, operation.shape);
         }
-        graph.addOwnRead(decision, operation.idRank, LegRead.PASSED);
-        long tightestRead = operation.expired ? EXPIRED_READ : Long.MAX_VALUE;
+        long tightestRead = findTightestRead(plan, operation);
+        boolean passed = operation.multiLedger && tightestRead >= 0;
+        if (passed) {
+            results.addPassed(operation.position, operation.idRank, tightestRead);
+        }
+        addRead(decision, operation.idRank, LegRead.PASSED, passed);
         if (operation.expired) {
             graph.addOwnRead(decision, Rank.EXPIRY, EXPIRED_READ);
         }
         for (long legs = operation.nettedLegs; legs != 0; legs &= legs - 1) {
-            graph.addOwnRead(decision, Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs), LegRead.PASSED);
+            addRead(decision, Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs), LegRead.PASSED, passed);
         }
         for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.checks[index];
-            if (check.entry != null) {
-                graph.attach(decision, check.entry);
-                check.entry = null;
+            PlannedCheck check = plan.getCheck(index);
+            if (check.entryHandle != PlannedCheck.NO_ENTRY) {
+                graph.attach(decision, check.entryHandle);
             }
             if (check.read != LegRead.UNSETTLED) {
-                graph.addOwnRead(decision, check.rank, check.read);
+                addRead(decision, check.rank, check.read, passed);
             }
-            tightestRead = check.read == LegRead.PASSED ? tightestRead : Math.min(tightestRead, check.read);
-        }
-        if (operation.multiLedger && tightestRead >= 0) {
-            results.addPassed(
-                    operation.position,
-                    operation.idRank,
-                    tightestRead == Long.MAX_VALUE ? LegRead.PASSED : tightestRead);
-            decision.markReadsPublished();
         }
     }
 
@@ -196,6 +191,24 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         Decision decision = graph.findDecision(position);
         if (decision != null) {
             graph.addRemainingReads(decision, tightestRead);
+        }
+    }
+
+    /** Returns the smallest read that has a margin; it is negative if a check failed or is unsettled. */
+    private static long findTightestRead(Plan plan, PlannedOperation operation) {
+        long tightestRead = operation.expired ? EXPIRED_READ : Long.MAX_VALUE;
+        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
+            long read = plan.getCheck(index).read;
+            tightestRead = Math.min(tightestRead, read == LegRead.PASSED ? Long.MAX_VALUE : read);
+        }
+        return tightestRead == Long.MAX_VALUE ? LegRead.PASSED : tightestRead;
+    }
+
+    private void addRead(Decision decision, int rank, long read, boolean publishedAsPassed) {
+        if (publishedAsPassed) {
+            decision.markPassed(rank);
+        } else {
+            graph.addOwnRead(decision, rank, read);
         }
     }
 

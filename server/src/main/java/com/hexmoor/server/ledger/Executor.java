@@ -10,6 +10,7 @@ import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.GraphCodec;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
@@ -20,14 +21,6 @@ import java.util.Arrays;
 
 /** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
 final class Executor {
-    /** Small enough that a plan and the cache lines that it prefetches stay in the second-level cache. */
-    private static final int INLINE_PLAN_OPERATIONS = 128;
-
-    private static final int WORKER_PLAN_OPERATIONS = 1024;
-
-    /** A typical record, for estimating an input's operation count from its size. */
-    private static final int TYPICAL_RECORD_BYTES = 40;
-
     final Accounts accounts;
     final Decider decider;
     final DependencyGraph graph;
@@ -40,18 +33,13 @@ final class Executor {
     private final History history;
     private final IdKeys idKeys;
     private final PlanRunner runner;
-    private final Plan[] plans;
+    private final PlanInput input = new PlanInput();
+    private final WorkerPool workers;
     private final int parallelThreshold;
     private final HistoryRecord record = new HistoryRecord();
     private LogCursor cursor = LogCursor.START;
     private long markedPosition;
     private long lastOperationPosition;
-
-    // The input being executed.
-    private boolean inHistory;
-    private boolean parallel;
-    private int planCapacity;
-    private int planIndex;
 
     Executor(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
         Settings settings = runtime.getCluster().settings();
@@ -63,10 +51,11 @@ final class Executor {
                 new Decider(history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
         graph = decider.graph;
         publisher = new ChainPublisher(graph);
-        plans = new Plan[accounts.shards.length];
+        workers = runtime.getWorkers();
+        var plans = new Plan[accounts.shards.length];
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        Arrays.setAll(plans, index -> new Plan(ledger, ledgerCode, idKeys, plans.length));
-        runner = new PlanRunner(runtime.getWorkers(), history, idIndex, accounts.shards, decider, plans[0]);
+        Arrays.setAll(plans, index -> new Plan(input, ledger, ledgerCode, idKeys, plans.length));
+        runner = new PlanRunner(plans, workers, history, idIndex, accounts.shards, decider);
         parallelThreshold = settings.getInt("parallel_threshold", 2048);
     }
 
@@ -95,7 +84,7 @@ final class Executor {
 
     /** Executes the items of a slice that starts at the cursor. */
     void executeSlice(ByteReader items, LogCursor end) {
-        startInput(items.getArray(), items.getRemaining(), false);
+        startInput(items.getArray(), false);
         long position = cursor.position();
         long timeMillis = 0;
         while (items.hasRemaining()) {
@@ -105,7 +94,7 @@ final class Executor {
             } else {
                 position += positionDelta;
                 int length = items.readCount();
-                addOperation(
+                input.addOperation(
                         position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
             }
         }
@@ -118,7 +107,7 @@ final class Executor {
      * @param ownLocation the location of bytes[offset] if they come from this replica's history, or else -1
      */
     void executeRecords(byte[] bytes, int offset, int length, long ownLocation) {
-        startInput(bytes, length, ownLocation >= 0);
+        startInput(bytes, ownLocation >= 0);
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
             next = record.parse(bytes, start);
@@ -128,8 +117,8 @@ final class Executor {
             if (record.isMark()) {
                 end = record.getCursor();
             } else {
-                long location = inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
-                addOperation(
+                long location = input.inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
+                input.addOperation(
                         record.position,
                         record.timeMillis,
                         location,
@@ -144,7 +133,7 @@ final class Executor {
     /** Applies other replicas' reads and outcomes. */
     void applyResults(ByteReader results) {
         ResultStream.decode(results, decider);
-        graph.drain();
+        graph.drainOnWorkers(workers, getMinParallelEntryCount());
     }
 
     /** Completes the unpublished results with the new reads and, under deferred reads, the new chain links. */
@@ -178,7 +167,7 @@ final class Executor {
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         decider.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
-        for (Decision decision = graph.getOldest(); decision != null; decision = decision.getNewer()) {
+        for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             if (decision.originalPosition != 0) {
                 decider.waitForOriginal(decision);
             } else {
@@ -189,49 +178,32 @@ final class Executor {
         graph.drain();
     }
 
-    private void startInput(byte[] bytes, int byteCount, boolean replaysOwnHistory) {
-        int estimatedCount = byteCount / TYPICAL_RECORD_BYTES + 1;
-        inHistory = replaysOwnHistory;
-        parallel = plans.length > 1 && inlineHolds == 0 && estimatedCount >= parallelThreshold;
-        planCapacity =
-                parallel ? Math.min(WORKER_PLAN_OPERATIONS, estimatedCount / plans.length + 1) : INLINE_PLAN_OPERATIONS;
-        for (Plan plan : plans) {
-            plan.bytes = bytes;
-        }
+    private boolean canUseWorkers() {
+        return accounts.shards.length > 1 && inlineHolds == 0;
     }
 
-    private void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
-        PlannedOperation operation = plans[planIndex].addOperation();
-        operation.position = position;
-        operation.timeMillis = timeMillis;
-        operation.location = location;
-        operation.knownOutcome = knownOutcome;
-        operation.payloadOffset = offset;
-        operation.payloadLength = length;
-        lastOperationPosition = position;
-        if (plans[planIndex].operationCount == planCapacity && (!parallel || ++planIndex == plans.length)) {
-            runPlans();
-        }
+    /** Resolving an entry is a small part of an operation's work, but it also needs only one pass. */
+    private int getMinParallelEntryCount() {
+        return canUseWorkers() ? Math.ceilDiv(parallelThreshold, 2) : Integer.MAX_VALUE;
     }
 
-    private void runPlans() {
-        if (planIndex > 0) {
-            runner.runOnWorkers(plans, inHistory);
-        } else {
-            runner.runInline(plans[0], inHistory);
-        }
-        planIndex = 0;
-        for (Plan plan : plans) {
-            plan.operationCount = 0;
-        }
+    private void startInput(byte[] bytes, boolean inHistory) {
+        input.bytes = bytes;
+        input.inHistory = inHistory;
+        input.count = 0;
     }
 
     private void finishInput(LogCursor end) {
-        if (plans[0].operationCount > 0) {
-            runPlans();
+        if (input.count > 0) {
+            lastOperationPosition = input.positions[input.count - 1];
+            if (canUseWorkers() && input.count >= parallelThreshold) {
+                runner.runOnWorkers(getMinParallelEntryCount());
+            } else {
+                runner.runInline();
+            }
         }
         cursor = end;
-        if (inHistory) {
+        if (input.inHistory) {
             markedPosition = end.position();
         } else if (lastOperationPosition > markedPosition) {
             markCursor();

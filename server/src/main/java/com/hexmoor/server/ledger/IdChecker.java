@@ -8,7 +8,6 @@ import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
-import org.agrona.collections.IntArrayList;
 
 /** Claims ids for one worker. The index only proposes candidates; the stored record decides. */
 final class IdChecker {
@@ -19,33 +18,31 @@ final class IdChecker {
     private final ByteReader reader = new ByteReader();
     private final Operation decoded = new Operation();
     private final LongPredicate matchesClaimed = this::matchesClaimed;
-    private Plan claimedPlan;
+    private final PlanInput input;
     private int claimedIndex;
+    private boolean sameContent;
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    IdChecker(IdIndex index, History history, Plan initialPlan) {
+    IdChecker(IdIndex index, History history, PlanInput input) {
         this.index = index;
         this.history = history;
-        this.claimedPlan = initialPlan;
+        this.input = input;
     }
 
     static int getShard(long idHash, int shardCount) {
         return IdIndex.getPartition(idHash) * shardCount / IdIndex.PARTITION_COUNT;
     }
 
-    /** Claims the ids of the operations of plan that have the given indexes. */
-    void claimIds(Plan plan, IntArrayList operationIndexes) {
-        claimedPlan = plan;
-        for (int start = 0; start < operationIndexes.size(); start += prefetchHashes.length) {
-            int count = Math.min(operationIndexes.size() - start, prefetchHashes.length);
-            for (int item = 0; item < count; item++) {
-                prefetchHashes[item] = plan.operations[operationIndexes.getInt(start + item)].idHash;
-            }
+    /** Claims the ids in one shard of plan, and marks the operations whose ids were already claimed. */
+    void claimIds(Plan plan, PlanShard shard) {
+        for (int start = 0; start < shard.idCount; start += prefetchHashes.length) {
+            int count = Math.min(shard.idCount - start, prefetchHashes.length);
+            System.arraycopy(shard.idHashes, start, prefetchHashes, 0, count);
             prefetchSum += index.prefetchAll(prefetchHashes, count);
-            for (int item = 0; item < count; item++) {
-                claim(operationIndexes.getInt(start + item));
+            for (int item = start; item < start + count; item++) {
+                claimId(plan, shard.idInputIndexes[item], shard.idHashes[item]);
             }
         }
     }
@@ -55,33 +52,39 @@ final class IdChecker {
         return index.find(hash, location -> hasKey(location, space, high, low));
     }
 
-    private void claim(int operationIndex) {
-        claimedIndex = operationIndex;
-        PlannedOperation operation = claimedPlan.operations[operationIndex];
-        long originalLocation = index.findOrInsert(operation.idHash, operation.location, matchesClaimed);
-        // Writing only the rare case keeps the operation's cache line shared between workers.
+    private void claimId(Plan plan, int inputIndex, long idHash) {
+        claimedIndex = inputIndex;
+        long originalLocation = index.findOrInsert(idHash, input.locations[inputIndex], matchesClaimed);
         if (originalLocation >= 0) {
+            PlannedOperation operation = plan.getOperation(inputIndex);
             operation.originalLocation = originalLocation;
-            operation.needsDecision = true;
+            operation.sameContent = sameContent;
+            input.isRepeat[inputIndex] = true;
+            input.isUnproven[inputIndex] = true;
         }
     }
 
     private boolean matchesClaimed(long location) {
-        PlannedOperation operation = claimedPlan.operations[claimedIndex];
-        byte[] bytes = claimedPlan.bytes;
-        long space = decodeKeySpace(bytes, operation.payloadOffset, operation.payloadLength);
+        int offset = input.payloadOffsets[claimedIndex];
+        int length = input.payloadLengths[claimedIndex];
+        long space = decodeKeySpace(input.bytes, offset, length);
         if (!hasKey(location, space, decoded.idHigh, IdKeys.getLow(decoded))) {
             return false;
         }
-        reader.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-        operation.sameContent = Arrays.equals(
-                bytes,
-                operation.bodyOffset,
-                operation.payloadOffset + operation.payloadLength,
+        sameContent = Arrays.equals(
+                input.bytes,
+                findBodyOffset(input.bytes, offset, length),
+                offset + length,
                 record.bytes,
-                reader.getOffset(),
+                findBodyOffset(record.bytes, record.payloadOffset, record.payloadLength),
                 record.payloadOffset + record.payloadLength);
         return true;
+    }
+
+    /** Returns the offset that follows a payload's principal. */
+    private int findBodyOffset(byte[] bytes, int offset, int length) {
+        reader.wrap(bytes, offset, length).readVarint();
+        return reader.getOffset();
     }
 
     private boolean hasKey(long location, long space, long high, long low) {

@@ -95,12 +95,14 @@ final class OutcomeRepair {
             return;
         }
         var results = new ResultStream();
+        var ownReads = new ByteWriter();
         var decidedPositions = new LongArrayList();
         for (long position = 0; positions.hasRemaining(); ) {
             position += positions.readVarint();
             Decision decision = executor.graph.findDecision(position);
             if (decision != null) {
-                results.addReads(position, ledger, decision.ownReads.getArray(), 0, decision.ownReads.getLength());
+                decision.writeOwnReads(ownReads.clear());
+                results.addReads(position, ledger, ownReads.getArray(), 0, ownReads.getLength());
             } else if (position <= executor.getCursor().position()) {
                 decidedPositions.addLong(position);
             }
@@ -120,10 +122,10 @@ final class OutcomeRepair {
         var requests = new TreeMap<Integer, Request>();
         for (Decision decision = oldest;
                 decision != null && decision.repairNanos <= nowNanos;
-                decision = decision.getNewer()) {
+                decision = executor.graph.getNewer(decision)) {
             boolean asksParticipants = decision.repairNanos + DELAY_NANOS <= nowNanos;
-            for (int index = 0; index < decision.participantCount; index++) {
-                int participant = decision.participants[index];
+            for (int index = 0; index < decision.getParticipantCount(); index++) {
+                int participant = decision.getParticipant(index);
                 if (participant == ledger || asksParticipants) {
                     requests.computeIfAbsent(participant, Request::new).addPosition(decision.position);
                 }

@@ -5,105 +5,137 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.Rank;
+import com.hexmoor.server.graph.RecordArrays;
 import com.hexmoor.server.storage.History;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
 
 /** A run of consecutive operations, decoded into their checks on one ledger. One worker decodes each plan. */
 final class Plan {
-    byte[] bytes = new byte[0];
-    PlannedOperation[] operations = new PlannedOperation[0];
-    int operationCount;
-    PlannedCheck[] checks = new PlannedCheck[0];
-    int checkCount;
+    private static final int SHARD_BITS = 3;
 
-    /** For each shard, the indexes of its checks. */
-    final IntArrayList[] checksByShard;
+    final PlanInput input;
+    final PlanShard[] shards;
 
-    /** For each shard, the indexes of the operations whose ids its worker checks. */
-    final IntArrayList[] idsByShard;
+    // The decoded range of the input.
+    int firstIndex;
+    int limitIndex;
+    boolean hasOnlyTransfers;
 
     private final int ledger;
     private final String ledgerCode;
     private final IdKeys idKeys;
     private final Operation decoded = new Operation();
     private final ByteReader reader = new ByteReader();
+    private PlannedOperation[] operations = {};
 
-    Plan(int ledger, String ledgerCode, IdKeys idKeys, int shardCount) {
+    /** The checks in operation order, each as (its index in its shard << SHARD_BITS | the shard). */
+    private int[] checkHandles = {};
+
+    private int checkCount;
+
+    Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount) {
+        this.input = input;
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
-        checksByShard = new IntArrayList[shardCount];
-        idsByShard = new IntArrayList[shardCount];
-        Arrays.setAll(checksByShard, shard -> new IntArrayList());
-        Arrays.setAll(idsByShard, shard -> new IntArrayList());
+        shards = new PlanShard[shardCount];
+        Arrays.setAll(shards, shard -> new PlanShard());
     }
 
-    PlannedOperation addOperation() {
-        if (operationCount == operations.length) {
-            PlannedOperation[] old = operations;
-            operations = new PlannedOperation[Math.max(8, old.length * 2)];
-            Arrays.setAll(operations, index -> index < old.length ? old[index] : new PlannedOperation());
-        }
-        return operations[operationCount++];
+    PlannedOperation getOperation(int inputIndex) {
+        return operations[inputIndex - firstIndex];
     }
 
-    void decode() {
+    PlannedCheck getCheck(int checkIndex) {
+        int handle = checkHandles[checkIndex];
+        return shards[handle & ((1 << SHARD_BITS) - 1)].checks[handle >>> SHARD_BITS];
+    }
+
+    void decode(int newFirstIndex, int newLimitIndex) {
+        firstIndex = newFirstIndex;
+        limitIndex = newLimitIndex;
+        hasOnlyTransfers = true;
         checkCount = 0;
-        for (int shard = 0; shard < checksByShard.length; shard++) {
-            checksByShard[shard].clear();
-            idsByShard[shard].clear();
+        for (PlanShard shard : shards) {
+            shard.clear();
         }
-        for (int index = 0; index < operationCount; index++) {
-            decodeOperation(index, operations[index]);
+        if (limitIndex - firstIndex > operations.length) {
+            operations =
+                    RecordArrays.growToInclude(operations, limitIndex - firstIndex, index -> new PlannedOperation());
+        }
+        for (int index = firstIndex; index < limitIndex; index++) {
+            decodeOperation(index, getOperation(index));
         }
     }
 
     void writeRecords(History history) {
-        for (int index = 0; index < operationCount; index++) {
-            PlannedOperation operation = operations[index];
+        for (int index = firstIndex; index < limitIndex; index++) {
             history.write(
-                    operation.location,
-                    operation.position,
-                    operation.timeMillis,
-                    bytes,
-                    operation.payloadOffset,
-                    operation.payloadLength);
+                    input.locations[index],
+                    input.positions[index],
+                    input.timesMillis[index],
+                    input.bytes,
+                    input.payloadOffsets[index],
+                    input.payloadLengths[index]);
         }
     }
 
-    private void decodeOperation(int operationIndex, PlannedOperation operation) {
-        long principal = reader.wrap(bytes, operation.payloadOffset, operation.payloadLength)
+    /** Loads the unproven operations and their checks from other cores' caches. The caller must consume the result. */
+    long prefetchUnproven() {
+        long sum = 0;
+        for (int index = firstIndex; index < limitIndex; index++) {
+            if (input.isUnproven[index]) {
+                PlannedOperation operation = getOperation(index);
+                sum += operation.position + operation.nettedLegs;
+                for (int checkIndex = operation.firstCheck; checkIndex < operation.checkLimit; checkIndex++) {
+                    PlannedCheck check = getCheck(checkIndex);
+                    sum += check.read + check.entryHandle;
+                }
+            }
+        }
+        return sum;
+    }
+
+    private void decodeOperation(int inputIndex, PlannedOperation operation) {
+        long principal = reader.wrap(input.bytes, input.payloadOffsets[inputIndex], input.payloadLengths[inputIndex])
                 .readVarint();
         operation.bodyOffset = reader.getOffset();
+        operation.bodyLength = reader.getRemaining();
         OperationCodec.decode(reader, decoded);
+        operation.position = input.positions[inputIndex];
+        operation.location = input.locations[inputIndex];
+        operation.knownOutcome = input.knownOutcomes[inputIndex];
         operation.type = decoded.type;
         operation.shape = OperationCodec.getShape(decoded);
         operation.multiLedger = decoded.participantCount > 1;
         operation.idRank = decoded.findParticipant(ledger);
-        operation.idHash = idKeys.hashKey(principal, decoded);
-        idsByShard[IdChecker.getShard(operation.idHash, idsByShard.length)].addInt(operationIndex);
-        operation.expired = operation.timeMillis * 1000 >= decoded.expiresAtMicros;
-        operation.needsDecision =
-                operation.multiLedger || operation.expired || operation.knownOutcome != Outcome.UNDECIDED;
+        operation.expired = input.timesMillis[inputIndex] * 1000 >= decoded.expiresAtMicros;
         operation.nettedLegs = 0;
-        operation.originalLocation = PlannedOperation.UNCLAIMED;
+        long idHash = idKeys.hashKey(principal, decoded);
+        shards[IdChecker.getShard(idHash, shards.length)].addIdClaim(idHash, inputIndex);
+        // Only the node thread may store the outcome of a replayed record.
+        boolean mayBeProven = operation.knownOutcome == Outcome.COMMITTED
+                || (operation.knownOutcome == Outcome.UNDECIDED && !input.inHistory);
+        input.isRepeat[inputIndex] = false;
+        input.isRejected[inputIndex] = operation.expired;
+        input.isUnproven[inputIndex] = operation.multiLedger || operation.expired || !mayBeProven;
         operation.firstCheck = checkCount;
         if (decoded.type == Operation.TRANSFER) {
-            planTransfer(operationIndex, operation);
+            planTransfer(inputIndex, operation);
         } else {
-            planAdministration(operationIndex);
+            hasOnlyTransfers = false;
+            planAdministration(inputIndex);
         }
         operation.checkLimit = checkCount;
     }
 
-    private void planTransfer(int operationIndex, PlannedOperation operation) {
+    private void planTransfer(int inputIndex, PlannedOperation operation) {
         // Conditions come first in an account's queue, because they see the balance before the transfer.
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
             if (decoded.conditionLedgers[condition] == ledger) {
                 PlannedCheck check = addCheck(
-                        operationIndex,
+                        inputIndex,
                         PlannedCheck.CONDITION,
                         Rank.FIRST_CONDITION + condition,
                         decoded.conditionAccounts[condition],
@@ -120,20 +152,20 @@ final class Plan {
             }
             long account = decoded.legAccounts[leg];
             int earlier = firstLegCheck;
-            while (earlier < checkCount && checks[earlier].account != account) {
+            while (earlier < checkCount && getCheck(earlier).account != account) {
                 earlier++;
             }
             if (earlier < checkCount) {
                 // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
-                checks[earlier].amount += decoded.legAmounts[leg];
+                getCheck(earlier).amount += decoded.legAmounts[leg];
                 operation.nettedLegs |= 1L << leg;
             } else {
-                addCheck(operationIndex, PlannedCheck.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+                addCheck(inputIndex, PlannedCheck.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
             }
         }
     }
 
-    private void planAdministration(int operationIndex) {
+    private void planAdministration(int inputIndex) {
         if (decoded.type == Operation.CREATE_LEDGER) {
             var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
             if (!createdCode.equals(ledgerCode)) {
@@ -145,7 +177,7 @@ final class Plan {
         }
         boolean opens = decoded.type == Operation.OPEN_ACCOUNT;
         PlannedCheck check = addCheck(
-                operationIndex,
+                inputIndex,
                 opens ? PlannedCheck.OPEN : PlannedCheck.UPDATE,
                 Rank.ACCOUNT,
                 decoded.account,
@@ -154,20 +186,20 @@ final class Plan {
         check.state = decoded.state;
     }
 
-    private PlannedCheck addCheck(int operationIndex, int kind, int rank, long account, long amount) {
-        if (checkCount == checks.length) {
-            PlannedCheck[] old = checks;
-            checks = new PlannedCheck[Math.max(16, old.length * 2)];
-            Arrays.setAll(checks, index -> index < old.length ? old[index] : new PlannedCheck());
+    private PlannedCheck addCheck(int inputIndex, int kind, int rank, long account, long amount) {
+        int shard = AccountShard.getShard(account, shards.length);
+        if (checkCount == checkHandles.length) {
+            checkHandles = Arrays.copyOf(checkHandles, Math.max(16, 2 * checkCount));
         }
-        PlannedCheck check = checks[checkCount++];
-        check.operationIndex = operationIndex;
+        checkHandles[checkCount++] = shards[shard].checkCount << SHARD_BITS | shard;
+        PlannedCheck check = shards[shard].addCheck();
+        check.inputIndex = inputIndex;
         check.kind = kind;
         check.rank = rank;
         check.account = account;
         check.amount = amount;
-        check.shard = AccountShard.getShard(account, checksByShard.length);
-        checksByShard[check.shard].addInt(checkCount - 1);
+        check.shard = shard;
+        check.entryHandle = PlannedCheck.NO_ENTRY;
         return check;
     }
 }

@@ -1,186 +1,241 @@
 package com.hexmoor.server.ledger;
 
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.IdIndex;
 import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
 
 /**
- * Executes plans, inline or on workers, with the same results.
+ * Executes an input, inline or on workers, with the same results.
  *
- * <p>Workers run four passes: each decodes a range of operations; checks the ids of its index partitions; evaluates
- * and enqueues the checks on its accounts, with bounds standing in for the operations that other workers have not yet
- * decided; and commits the operations whose checks all passed. The rest go to the graph.
+ * <p>A round on workers has three parallel passes. Each worker decodes a range of operations. Then it claims the ids of
+ * its index partitions, and tries to prove that the checks on its accounts pass whichever earlier operations of the
+ * round commit. Then it applies the single-ledger transfers whose checks were all proven, and enqueues the others,
+ * which the node thread decides.
  */
 final class PlanRunner {
+    /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
+    private static final int INLINE_PLAN_OPERATIONS = 128;
+
+    /** A longer round has fewer barriers, but looser bounds. */
+    private static final int WORKER_PLAN_OPERATIONS = 2048;
+
+    private final PlanInput input;
+    private final Plan[] plans;
     private final WorkerPool workers;
     private final History history;
     private final AccountShard[] shards;
     private final IdChecker[] idCheckers;
     private final Decider decider;
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
+    /** There is one plan for each shard, and all decode the same input. */
     PlanRunner(
+            Plan[] plans,
             WorkerPool workers,
             History history,
             IdIndex idIndex,
             AccountShard[] shards,
-            Decider decider,
-            Plan anyPlan) {
+            Decider decider) {
+        this.input = plans[0].input;
+        this.plans = plans;
         this.workers = workers;
         this.history = history;
         this.shards = shards;
         this.decider = decider;
         idCheckers = new IdChecker[shards.length];
-        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, history, anyPlan));
+        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, history, input));
     }
 
     IdChecker getIdChecker() {
         return idCheckers[0];
     }
 
-    /** Executes plan on this thread. inHistory says that its records are being replayed from the history. */
-    void runInline(Plan plan, boolean inHistory) {
-        prepare(plan, inHistory);
-        for (int shard = 0; shard < shards.length; shard++) {
-            idCheckers[shard].claimIds(plan, plan.idsByShard[shard]);
-            shards[shard].prefetch(plan, plan.checksByShard[shard], 0);
+    void runInline() {
+        Plan plan = plans[0];
+        for (int start = 0; start < input.count; start += INLINE_PLAN_OPERATIONS) {
+            preparePlan(plan, start, Math.min(start + INLINE_PLAN_OPERATIONS, input.count));
+            for (int shard = 0; shard < shards.length; shard++) {
+                idCheckers[shard].claimIds(plan, plan.shards[shard]);
+            }
+            runOperations(plan);
         }
-        for (int index = 0; index < plan.operationCount; index++) {
-            runOperation(plan, plan.operations[index], inHistory);
-        }
-        decider.graph.drain();
     }
 
-    void runOnWorkers(Plan[] plans, boolean inHistory) {
-        workers.runAll(plans.length, index -> prepare(plans[index], inHistory));
+    /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
+    void runOnWorkers(int minEntryCount) {
+        int roundCount = Math.ceilDiv(input.count, WORKER_PLAN_OPERATIONS * plans.length);
+        for (long round = 0; round < roundCount; round++) {
+            int start = (int) (input.count * round / roundCount);
+            runRound(start, (int) (input.count * (round + 1) / roundCount) - start, minEntryCount);
+        }
+    }
+
+    private void runRound(int start, int count, int minEntryCount) {
+        workers.runAll(
+                plans.length,
+                index -> preparePlan(
+                        plans[index],
+                        start + count * index / plans.length,
+                        start + count * (index + 1) / plans.length));
+        // A proof assumes that no account is opened and no limit or state changes during the round.
+        boolean provable = Arrays.stream(plans).allMatch(plan -> plan.hasOnlyTransfers);
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
-                idCheckers[shard].claimIds(plan, plan.idsByShard[shard]);
+                idCheckers[shard].claimIds(plan, plan.shards[shard]);
+            }
+            if (provable) {
+                proveChecks(shard);
             }
         });
+        if (!provable) {
+            Arrays.stream(plans).forEach(this::runOperations);
+            return;
+        }
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
-                enqueueChecks(plan, shard, inHistory);
-            }
-        });
-        workers.runAll(shards.length, shard -> {
-            for (Plan plan : plans) {
-                commitChecks(plan, shard);
+                applyChecks(plan.shards[shard], shards[shard]);
             }
             storeCommits(plans[shard]);
         });
         for (Plan plan : plans) {
-            decideRemaining(plan, inHistory);
+            decideOperations(plan);
         }
-        decider.graph.drain();
+        decider.graph.drainOnWorkers(workers, minEntryCount);
     }
 
-    private void prepare(Plan plan, boolean inHistory) {
-        plan.decode();
-        if (!inHistory) {
+    private void preparePlan(Plan plan, int firstIndex, int limitIndex) {
+        plan.decode(firstIndex, limitIndex);
+        if (!input.inHistory) {
             plan.writeRecords(history);
         }
     }
 
-    private void runOperation(Plan plan, PlannedOperation operation, boolean inHistory) {
-        if (operation.originalLocation != PlannedOperation.UNCLAIMED) {
-            decider.decideRepeat(operation, inHistory);
-            return;
+    private void runOperations(Plan plan) {
+        for (int shard = 0; shard < shards.length; shard++) {
+            shards[shard].prefetchAccounts(plan.shards[shard]);
         }
+        for (int index = plan.firstIndex; index < plan.limitIndex; index++) {
+            if (input.isRepeat[index]) {
+                decider.decideRepeat(plan.getOperation(index), input.inHistory);
+            } else {
+                runOperation(plan, plan.getOperation(index));
+            }
+        }
+        decider.graph.drain();
+    }
+
+    private void runOperation(Plan plan, PlannedOperation operation) {
+        boolean rejected = operation.expired;
         for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            evaluate(plan.checks[index], operation, inHistory);
+            PlannedCheck check = plan.getCheck(index);
+            shards[check.shard].evaluate(check);
+            rejected |= LegRead.isFailure(check.read);
+            if (check.kind == PlannedCheck.UPDATE && check.slot >= 0 && !input.inHistory) {
+                history.setAuxiliary(operation.location, shards[check.shard].getPackedTerms(check));
+            }
         }
         int outcome = Decider.decideAlone(plan, operation);
         for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.checks[index];
+            PlannedCheck check = plan.getCheck(index);
             if (outcome == Outcome.COMMITTED) {
                 shards[check.shard].apply(check);
             } else if (outcome == Outcome.UNDECIDED) {
-                shards[check.shard].enqueue(check);
+                shards[check.shard].enqueue(check, operation.position, rejected);
             }
         }
         if (outcome == Outcome.UNDECIDED) {
             decider.startDecision(plan, operation);
         } else {
-            decider.finish(operation, outcome, inHistory);
+            decider.finish(operation, outcome, input.inHistory);
         }
     }
 
-    private void evaluate(PlannedCheck check, PlannedOperation operation, boolean inHistory) {
-        AccountShard shard = shards[check.shard];
-        shard.evaluate(check);
-        if (check.kind == PlannedCheck.UPDATE && check.slot >= 0 && !inHistory) {
-            history.setAuxiliary(operation.location, shard.getPackedTerms(check));
-        }
-    }
-
-    private void enqueueChecks(Plan plan, int shardIndex, boolean inHistory) {
+    private void proveChecks(int shardIndex) {
         AccountShard shard = shards[shardIndex];
-        IntArrayList indexes = plan.checksByShard[shardIndex];
-        for (int start = 0, limit; start < indexes.size(); start = limit) {
-            limit = shard.prefetch(plan, indexes, start);
-            for (int item = start; item < limit; item++) {
-                PlannedCheck check = plan.checks[indexes.getInt(item)];
-                PlannedOperation operation = plan.operations[check.operationIndex];
-                if (operation.originalLocation == PlannedOperation.UNCLAIMED) {
-                    evaluate(check, operation, inHistory);
-                    enqueueCheck(shard, check, operation);
+        int checkCount = 0;
+        for (Plan plan : plans) {
+            checkCount += plan.shards[shardIndex].checkCount;
+        }
+        shard.volumes.reset(checkCount);
+        for (Plan plan : plans) {
+            PlanShard planShard = plan.shards[shardIndex];
+            shard.prefetchAccounts(planShard);
+            for (int index = 0; index < planShard.checkCount; index++) {
+                PlannedCheck check = planShard.checks[index];
+                shard.evaluateWithVolumes(check);
+                if (check.read < 0) {
+                    input.isUnproven[check.inputIndex] = true;
+                    if (check.read != LegRead.UNSETTLED) {
+                        input.isRejected[check.inputIndex] = true;
+                    }
                 }
             }
         }
     }
 
-    private static void enqueueCheck(AccountShard shard, PlannedCheck check, PlannedOperation operation) {
-        if (check.read < 0) {
-            operation.needsDecision = true;
-        }
-        if (operation.knownOutcome != Outcome.UNDECIDED) {
-            // A contradiction between the two is reported when the operation is decided.
-            if (operation.knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(check.read)) {
+    private void applyChecks(PlanShard planShard, AccountShard shard) {
+        for (int index = 0; index < planShard.checkCount; index++) {
+            PlannedCheck check = planShard.checks[index];
+            if (!input.isUnproven[check.inputIndex]) {
                 shard.apply(check);
+            } else if (!input.isRepeat[check.inputIndex]) {
+                runUnprovenCheck(check, shard);
             }
-        } else if (operation.type != Operation.TRANSFER && check.read >= 0) {
-            shard.apply(check);
-        } else {
-            shard.enqueue(check);
         }
     }
 
-    private void commitChecks(Plan plan, int shardIndex) {
-        IntArrayList indexes = plan.checksByShard[shardIndex];
-        for (int item = 0; item < indexes.size(); item++) {
-            PlannedCheck check = plan.checks[indexes.getInt(item)];
-            if (check.entry != null && !plan.operations[check.operationIndex].needsDecision) {
-                shards[shardIndex].queues.commit(check.entry);
-                check.entry = null;
-            }
+    private void runUnprovenCheck(PlannedCheck check, AccountShard shard) {
+        if (check.read == LegRead.UNSETTLED) {
+            // The queue's bounds are tighter than the proof's, because they exclude the proven transfers.
+            shard.evaluate(check);
+        }
+        int knownOutcome = input.knownOutcomes[check.inputIndex];
+        if (knownOutcome == Outcome.UNDECIDED) {
+            shard.enqueue(check, input.positions[check.inputIndex], input.isRejected[check.inputIndex]);
+        } else if (knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(check.read)) {
+            // A contradiction between the two is reported when the operation is decided.
+            shard.apply(check);
         }
     }
 
     private void storeCommits(Plan plan) {
-        for (int index = 0; index < plan.operationCount; index++) {
-            if (!plan.operations[index].needsDecision) {
-                history.setOutcome(plan.operations[index].location, Outcome.COMMITTED);
+        for (int index = plan.firstIndex; index < plan.limitIndex && !input.inHistory; index++) {
+            if (!input.isUnproven[index]) {
+                history.setOutcome(input.locations[index], Outcome.COMMITTED);
             }
         }
     }
 
-    private void decideRemaining(Plan plan, boolean inHistory) {
-        for (int index = 0; index < plan.operationCount; index++) {
-            PlannedOperation operation = plan.operations[index];
-            if (!operation.needsDecision) {
-                decider.publishOutcome(operation.position, Outcome.COMMITTED, 0, 0);
-            } else if (operation.originalLocation != PlannedOperation.UNCLAIMED) {
-                decider.decideRepeat(operation, inHistory);
-            } else if (operation.knownOutcome != Outcome.UNDECIDED) {
-                decider.finish(operation, Decider.decideAlone(plan, operation), inHistory);
+    private void decideOperations(Plan plan) {
+        prefetchSum += plan.prefetchUnproven();
+        for (int index = plan.firstIndex; index < plan.limitIndex; index++) {
+            if (!input.isUnproven[index]) {
+                decider.publishOutcome(input.positions[index], Outcome.COMMITTED, 0, 0);
+            } else if (input.isRepeat[index]) {
+                decider.decideRepeat(plan.getOperation(index), input.inHistory);
             } else {
-                decider.startDecision(plan, operation);
+                decideEnqueued(plan, plan.getOperation(index));
             }
         }
+    }
+
+    private void decideEnqueued(Plan plan, PlannedOperation operation) {
+        int outcome = Decider.decideAlone(plan, operation);
+        if (outcome == Outcome.UNDECIDED) {
+            decider.startDecision(plan, operation);
+            return;
+        }
+        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
+            int entryHandle = plan.getCheck(index).entryHandle;
+            if (entryHandle != PlannedCheck.NO_ENTRY) {
+                decider.graph.decideEntry(entryHandle, outcome == Outcome.COMMITTED);
+            }
+        }
+        decider.finish(operation, outcome, input.inHistory);
     }
 }

@@ -1,8 +1,5 @@
 package com.hexmoor.server.ledger;
 
-import com.hexmoor.server.graph.Entry;
-import org.jspecify.annotations.Nullable;
-
 /** One access of an operation to an account of this ledger. Instances are reused. */
 final class PlannedCheck {
     static final int LEG = 0;
@@ -10,9 +7,11 @@ final class PlannedCheck {
     static final int OPEN = 2;
     static final int UPDATE = 3;
 
+    static final int NO_ENTRY = 0;
+
     int kind;
     int rank;
-    int operationIndex;
+    int inputIndex;
     int shard;
     long account;
 
@@ -33,6 +32,5 @@ final class PlannedCheck {
     long slot;
     long read;
 
-    @Nullable
-    Entry entry;
+    int entryHandle;
 }

@@ -7,10 +7,10 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.lang.System.Logger.Level;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
@@ -92,7 +92,8 @@ final class ReplicaHost {
         } else if (!isReady()) {
             problems.add(code + " is catching up, at position " + replica.getExecutedPosition());
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
-            List<String> ledgers = Arrays.stream(oldest.participants, 0, oldest.participantCount)
+            List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
+                    .map(oldest::getParticipant)
                     .filter(participant -> participant != ledger)
                     .mapToObj(runtime.getCluster().ledgers()::get)
                     .toList();

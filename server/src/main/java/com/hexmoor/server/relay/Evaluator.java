@@ -8,7 +8,6 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
-import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Rank;
@@ -122,7 +121,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     /** Forgets the undecided operations that have left the window and that no chain names. */
     void forgetExpired() {
         for (Decision decision = graph.getOldest(), next; decision != null; decision = next) {
-            next = decision.getNewer();
+            next = graph.getNewer(decision);
             if (decision.position <= floorPosition && !decision.hasEntries()) {
                 graph.removeDecision(decision);
             }
@@ -193,7 +192,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         int outcome = findOutcome(position);
         queue.addCommitted(outcome == Outcome.COMMITTED ? delta + amount : delta);
         if (outcome == Outcome.UNDECIDED) {
-            graph.attach(getOrCreateDecision(position), queue.append(amount, rank, code, minimum, maximum, false));
+            graph.attach(getOrCreateDecision(position), queue.append(position, amount, rank, code, minimum, maximum));
             graph.scheduleAdvance(queue);
         }
     }
@@ -210,8 +209,8 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     public void onDecided(Decision decision, int outcome) {
         finish(
                 decision.position,
-                decision.participants,
-                decision.participantCount,
+                participants,
+                decision.copyParticipants(participants),
                 outcome,
                 decision.originalPosition,
                 decision.originalTimeMillis);
@@ -223,7 +222,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     }
 
     @Override
-    public void onClosed(AccountQueue queue, Entry entry) {
+    public void onClosed(AccountQueue queue, long overdraftLimit) {
         throw new IllegalStateException("a chain of account=" + queue.getAccount() + " holds a close");
     }
 
@@ -237,8 +236,8 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         if (!evaluates || hasFailure(reader.wrap(bytes, offset, length))) {
             feeds.forward(
                     decision.position,
-                    decision.participants,
-                    decision.participantCount,
+                    participants,
+                    decision.copyParticipants(participants),
                     results -> results.addReads(decision.position, ledger, bytes, offset, length));
         }
         if (evaluates) {

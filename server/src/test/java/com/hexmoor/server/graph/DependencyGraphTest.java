@@ -195,7 +195,7 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     public void onEmpty(AccountQueue emptied) {}
 
     @Override
-    public void onClosed(AccountQueue closed, Entry entry) {
+    public void onClosed(AccountQueue closed, long overdraftLimit) {
         throw new AssertionError("no test closes the account");
     }
 
@@ -233,7 +233,8 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         int code = amount < 0 ? Outcome.INSUFFICIENT_FUNDS : Outcome.BALANCE_OVERFLOW;
         long read = queue.evaluate(minimum, maximum, code);
         boolean settled = read != LegRead.UNSETTLED;
-        graph.attach(decision, queue.append(amount, OWN_RANK, settled ? Entry.SETTLED : code, minimum, maximum, false));
+        graph.attach(
+                decision, queue.append(position, amount, OWN_RANK, settled ? Entry.SETTLED : code, minimum, maximum));
         if (settled) {
             graph.addOwnRead(decision, OWN_RANK, read);
         }

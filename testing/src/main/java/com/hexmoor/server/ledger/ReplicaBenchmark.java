@@ -8,7 +8,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.LogCursor;
@@ -112,17 +111,8 @@ public final class ReplicaBenchmark {
         OperationCodec.encode(operation, scratch.clear().writeVarint(1));
         record.clear().writeVarint(scratch.getLength()).writeBytes(scratch);
         slice.addRecord(++position, TIME_MILLIS, record.getArray(), 0, record.getLength());
-        for (int index = 0; index < operation.participantCount; index++) {
-            int ledger = operation.participants[index];
-            if (ledger != 0) {
-                scratch.clear().writeByte(index).writeSignedVarint(LegRead.PASSED);
-                for (int leg = 0; leg < operation.legCount; leg++) {
-                    if (operation.legLedgers[leg] == ledger) {
-                        scratch.writeByte(Rank.FIRST_LEG + leg).writeSignedVarint(LegRead.PASSED);
-                    }
-                }
-                reads.addReads(position, ledger, scratch.getArray(), 0, scratch.getLength());
-            }
+        if (operation.participantCount > 1) {
+            reads.addPassed(position, ResultStream.ALL_PARTICIPANTS, LegRead.PASSED);
         }
         if (position % sliceOperations == 0) {
             finishSlice();

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
  * undecided until the whole batch is queued, as if each also waited for another ledger.
  */
 public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool.Owner {
-    private static final int TOTAL_TRANSFERS = 10_000_000;
+    private static final int TOTAL_TRANSFERS = 3_000_000;
 
     /** A read of one passing id check. */
     private static final byte[] REMOTE_READS = {1, 0};
@@ -52,7 +52,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     public void onEmpty(AccountQueue queue) {}
 
     @Override
-    public void onClosed(AccountQueue queue, Entry entry) {}
+    public void onClosed(AccountQueue queue, long overdraftLimit) {}
 
     private void measure(String name, int batchSize, int accountCount, long balance) {
         var queues = new AccountQueue[accountCount];
@@ -105,7 +105,9 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
             Decision decision, AccountQueue queue, int rank, long amount, long minimum, long maximum, int code) {
         long read = queue.evaluate(minimum, maximum, code);
         boolean settled = read != LegRead.UNSETTLED;
-        graph.attach(decision, queue.append(amount, rank, settled ? Entry.SETTLED : code, minimum, maximum, false));
+        graph.attach(
+                decision,
+                queue.append(decision.position, amount, rank, settled ? Entry.SETTLED : code, minimum, maximum));
         if (settled) {
             graph.addOwnRead(decision, rank, read);
         }

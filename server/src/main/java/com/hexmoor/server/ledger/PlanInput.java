@@ -1,0 +1,57 @@
+package com.hexmoor.server.ledger;
+
+import java.util.Arrays;
+
+/**
+ * The undecoded operations of one input, and the flags that workers exchange about them. Parallel arrays keep the data
+ * that moves between cores to a few bytes per operation.
+ */
+final class PlanInput {
+    byte[] bytes = new byte[0];
+
+    /** Whether the records are being replayed from this replica's history. */
+    boolean inHistory;
+
+    int count;
+    long[] positions = new long[0];
+    long[] timesMillis = new long[0];
+    long[] locations = new long[0];
+    int[] knownOutcomes = new int[0];
+    int[] payloadOffsets = new int[0];
+    int[] payloadLengths = new int[0];
+
+    // Decoding initializes the flags. After that, any worker may set one, and none clears it.
+
+    /** The operation's id was already claimed. */
+    boolean[] isRepeat = new boolean[0];
+
+    /** The operation is certain to be rejected. */
+    boolean[] isRejected = new boolean[0];
+
+    /** The workers cannot commit the operation by themselves. */
+    boolean[] isUnproven = new boolean[0];
+
+    void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
+        if (count == positions.length) {
+            growArrays(Math.max(8, 2 * count));
+        }
+        positions[count] = position;
+        timesMillis[count] = timeMillis;
+        locations[count] = location;
+        knownOutcomes[count] = knownOutcome;
+        payloadOffsets[count] = offset;
+        payloadLengths[count++] = length;
+    }
+
+    private void growArrays(int capacity) {
+        positions = Arrays.copyOf(positions, capacity);
+        timesMillis = Arrays.copyOf(timesMillis, capacity);
+        locations = Arrays.copyOf(locations, capacity);
+        knownOutcomes = Arrays.copyOf(knownOutcomes, capacity);
+        payloadOffsets = Arrays.copyOf(payloadOffsets, capacity);
+        payloadLengths = Arrays.copyOf(payloadLengths, capacity);
+        isRepeat = new boolean[capacity];
+        isRejected = new boolean[capacity];
+        isUnproven = new boolean[capacity];
+    }
+}
