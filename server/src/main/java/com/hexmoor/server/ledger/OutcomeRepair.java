@@ -33,7 +33,10 @@ final class OutcomeRepair {
     private final History history;
     private final PeerLinks peers;
     private final List<NodeConfig> siblings;
-    private long intervalNanos = MIN_INTERVAL_NANOS;
+    private long oldestPosition;
+    private boolean repairedOldest;
+    private long intervalNanos;
+    private long nextRoundNanos;
     private long lastRoundNanos;
     private int roundCount;
     private int lookupCount;
@@ -60,33 +63,31 @@ final class OutcomeRepair {
     long doWork(long nowNanos) {
         Decision oldest = executor.graph.getOldest();
         if (oldest == null) {
-            intervalNanos = MIN_INTERVAL_NANOS;
             return Long.MAX_VALUE;
         }
-        if (nowNanos < oldest.repairNanos) {
-            intervalNanos = MIN_INTERVAL_NANOS;
-            return oldest.repairNanos;
+        if (oldest.position != oldestPosition) {
+            oldestPosition = oldest.position;
+            // While the relay makes progress, however late, a second exchange would only add to the load.
+            boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
+            nextRoundNanos = Math.max(
+                    followsRelay ? nowNanos + DELAY_NANOS / 2 : oldest.repairNanos, lastRoundNanos + getMinInterval());
+            intervalNanos = 0;
         }
-        if (nowNanos >= lastRoundNanos + intervalNanos) {
+        repairedOldest = false;
+        if (nowNanos >= Math.max(nextRoundNanos, oldest.repairNanos)) {
             lastRoundNanos = nowNanos;
-            // A round costs time in proportion to its size, which the interval keeps to a small share.
-            intervalNanos = Math.clamp(
-                    2 * intervalNanos,
-                    Math.min(executor.graph.getUndecidedCount() * 2_000L, MAX_INTERVAL_NANOS),
-                    MAX_INTERVAL_NANOS);
+            intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
+            nextRoundNanos = nowNanos + intervalNanos;
             requestOutcomes(oldest, nowNanos);
         }
-        return lastRoundNanos + intervalNanos;
+        return Math.max(nextRoundNanos, oldest.repairNanos);
     }
 
     /** Applies a reply, which may have been requested by another replica on this node. */
     void onOutcomes(ByteReader results) {
-        long decidedBefore = executor.decider.decidedCount;
+        long decidedBefore = executor.getDecidedPosition();
         executor.applyResults(results);
-        if (executor.decider.decidedCount > decidedBefore) {
-            intervalNanos =
-                    Math.min(intervalNanos, Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 2_000L));
-        }
+        repairedOldest |= executor.getDecidedPosition() > decidedBefore;
     }
 
     /** Answers with each operation's outcome, or else with this replica's reads. */
@@ -116,6 +117,11 @@ final class OutcomeRepair {
                 link.send(reply);
             }
         });
+    }
+
+    /** A round costs time in proportion to its size, here and on every replica asked; this keeps that share small. */
+    private long getMinInterval() {
+        return Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 20_000L);
     }
 
     private void requestOutcomes(Decision oldest, long nowNanos) {

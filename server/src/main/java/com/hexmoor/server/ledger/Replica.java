@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.query.QueryQueues;
@@ -61,9 +62,7 @@ final class Replica implements ReplicaView {
     Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, QueryQueues queryQueues) {
         this.runtime = runtime;
         this.ledger = ledger;
-        // Budgets are caps that fill with use, and the ledgers of a node differ widely in size.
-        long memoryBytes = (long) (runtime.getMemoryBytes()
-                / Math.sqrt(runtime.getSelf().ledgers().size()));
+        long memoryBytes = (long) (runtime.getMemoryBytes() * estimateMemoryShare(runtime, ledger));
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 250_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
         maxUnwrittenBytes = Math.clamp(memoryBytes / 8, 16 << 20, 256 << 20);
@@ -194,6 +193,15 @@ final class Replica implements ReplicaView {
     @Override
     public BigInteger getIssued() {
         return executor.accounts.getIssued();
+    }
+
+    /** Splits a node's memory half by its ledgers' expected loads and half evenly, in case that expectation is wrong. */
+    private static double estimateMemoryShare(NodeRuntime runtime, int ledger) {
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        double loadShare = LedgerPlacement.estimateShare(List.of(ledger), ledgerCount)
+                / LedgerPlacement.estimateShare(hosted, ledgerCount);
+        return (loadShare + 1.0 / hosted.size()) / 2;
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {

@@ -74,7 +74,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         ioThreadCount = cluster.settings()
                 .getInt(
                         "io_threads",
-                        hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount - 1, MAX_IO_THREADS));
+                        hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
         disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
         transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
         loop = transport.getLoop();

@@ -20,6 +20,7 @@ final class LedgerMonitor {
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
     private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
+    private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
     private static final int MAX_RECENT_HASHES = 16;
 
     final List<ReplicaPeer> replicas = new ArrayList<>();
@@ -70,10 +71,16 @@ final class LedgerMonitor {
             }
         }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
-        reader = choosePublisher();
+        ReplicaPeer publisher = choosePublisher();
+        // Any other replica may be ahead of a read and must then consult its history, which would slow a busy zone
+        // further; a gateway repeats a slow read in another zone instead.
+        reader = live.stream()
+                .filter(replica -> replica.accepted && replica.lagNanos < MAX_READER_LAG_NANOS)
+                .min(Comparator.comparing(replica -> replica != publisher))
+                .orElse(publisher);
         for (ReplicaPeer replica : replicas) {
-            replica.neededNanos = replica == reader ? nowNanos : replica.neededNanos;
-            boolean publishes = replica == reader
+            replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
+            boolean publishes = replica == publisher
                     || (replica.publishing
                             && (isHome(replica) || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
             if (publishes != replica.publishing) {

@@ -20,7 +20,7 @@ import java.util.List;
  * proportion to the messages that the last one sent, which caps the message rate.
  */
 public final class RelayNode implements Node {
-    private static final long MIN_TICK_NANOS = 500_000;
+    private static final long MIN_TICK_NANOS = 1_000_000;
     private static final long MIN_PROGRESS_INTERVAL_NANOS = 10_000_000;
     private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
@@ -50,7 +50,7 @@ public final class RelayNode implements Node {
         log = new LogSubscription(runtime);
         gateways = new Gateways(runtime.getCluster().nodes().size());
         peerRelays = new PeerRelays(runtime);
-        messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_us", 50) * 1000;
+        messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_us", 100) * 1000;
         zone = new Zone(runtime, gateways, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric("hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> tickCount);
