@@ -69,7 +69,9 @@ final class JvmOptions {
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
         long youngMebibytes = Math.clamp(heapMebibytes / 8, 16, 192);
         return List.of(
-                "-XX:+UseParallelGC",
+                "-XX:+UseSerialGC",
+                // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
+                "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
                 "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
                 "-Xmn" + youngMebibytes + "m");
     }
