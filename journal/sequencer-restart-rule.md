@@ -1,0 +1,36 @@
+# A restarted sequencer distrusts its disk
+
+**Problem.** Raft assumes that a disk keeps what it acknowledged. If A and B commit an entry, B comes back with an empty
+or old disk and A is unreachable, then B and C elect a leader without that entry.
+
+| Option | Verdict |
+|---|---|
+| Distrust only an empty or visibly damaged disk | A restored backup, or a log cut at an entry boundary, looks intact. |
+| Give a replaced disk a new member id through a membership change | Relies on the operator to notice, with the same blind spot. |
+| Distrust every restart | Chosen. It needs no detection, and it also makes it safe to cut the log at a bad checksum without deciding whether that is a torn write or lost data. With one sequencer down, restarting another halts the log. |
+
+## What the model showed
+
+`model/restart.pml` has three terms, any number of restarts, and any number of rollbacks of one node at a time. With the
+rule, spin finds no error in 5,364,938 states, in under a minute. Each of these loses a committed entry:
+
+- no rule;
+- trust after the term confirmation, without the catch-up;
+- the term of one peer instead of both;
+- a vote in the confirmed term.
+
+The first version counted rollbacks and stopped at two. The counter nearly doubled the states (9,855,080) while checking
+less, so it went. That version also stopped two of the four variants at "two leaders in a term", which is not yet data
+loss; the variants now skip that assertion.
+
+The model treats a request and its reply as one step, and a rollback as a prefix of the current log. The seeded test
+covers delayed replies and real old copies of a disk.
+
+## Consequences in the code
+
+- Votes are not stored. A node never votes in the term that it restarts in, so only the term needs an fsync.
+- Messages need no incarnation number. A reply travels on its request's link, a link dies with either process, and the
+  leader keeps acknowledgements per link.
+- Trusted is not enough for ready. A trusted node can still lack an old segment that recovery discarded, and replacing
+  the other two disks right then would lose it. At first the seeded test waited four seconds between disk faults for
+  that repair, which only hid the window; readiness now waits instead.
