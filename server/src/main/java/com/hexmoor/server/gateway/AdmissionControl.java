@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import com.hexmoor.server.wire.ClusterHealth;
@@ -110,6 +111,16 @@ final class AdmissionControl {
         return refusal;
     }
 
+    /** Returns the refusal of a ledger of accounts whose operations are being shed, or null. */
+    Reply.@Nullable Failure findLaggingLedger(List<Request.AccountKey> accounts) {
+        for (Request.AccountKey key : accounts) {
+            if (gates[key.ledger()].shedder.getAdmittedFraction() < 1) {
+                return gates[key.ledger()].lagging;
+            }
+        }
+        return null;
+    }
+
     /** Counts an admitted operation of connection as answered. */
     void releaseOperation(ClientConnection connection) {
         operationsInFlight--;
@@ -176,6 +187,10 @@ final class AdmissionControl {
         sequencerShedder.updateDelay(sequencer.getUnplacedAgeNanos(nowNanos) / 1e6, elapsedNanos);
         for (int ledger = 0; ledger < gates.length; ledger++) {
             gates[ledger].shedder.updateDelay(relayViews.getLedger(ledger).lagMillis(), elapsedNanos);
+            // A replica that falls far behind leaves its relay's feed, and then executes much more slowly.
+            if (operationsInFlight > settings.graceOperations()) {
+                gates[ledger].shedder.endGrace();
+            }
         }
     }
 

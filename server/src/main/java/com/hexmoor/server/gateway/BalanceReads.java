@@ -146,8 +146,17 @@ final class BalanceReads {
         // The delay follows the usual latency, so that hedging does not multiply the load of a slow cluster.
         long baseNanos = Math.max(settings.readHedgeNanos(), 2 * smoothedLatencyNanos)
                 + HEDGE_NANOS_PER_ITEM * read.accounts.size();
-        long delayNanos = Math.min(baseNanos << Math.min(read.attemptCount++, 10), MAX_HEDGE_NANOS);
+        long delayNanos = Math.min(baseNanos << Math.min(read.attemptCount++, 10), MAX_HEDGE_NANOS)
+                + getBacklogAllowanceNanos(read);
         read.hedgeTimer = timers.scheduleAt(nowNanos + delayNanos, () -> startAttempt(read, attempt.relayIndex + 1));
+    }
+
+    private long getBacklogAllowanceNanos(Read read) {
+        long allowanceNanos = 0;
+        for (Request.AccountKey key : read.accounts) {
+            allowanceNanos = Math.max(allowanceNanos, relayViews.getBacklogAllowanceNanos(key.ledger()));
+        }
+        return allowanceNanos;
     }
 
     private boolean failIfUnavailable(Read read) {

@@ -57,7 +57,8 @@ public final class GatewayNode implements Node {
         queryService = new QueryService(runtime, relayViews::getMergedHealth);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
-        requests = new RequestHandler(runtime, settings, timers, output, positions, balanceReads, queries, tokens);
+        requests = new RequestHandler(
+                runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
         connections = new ClientConnections(
                 runtime, settings, sequencer, timers, output, submissions::onSubmit, requests::onRequest);
     }

@@ -14,6 +14,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
  * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
  * @param targetDelayMillis the queueing delay that load shedding holds
  * @param overloadGraceNanos how long the delay must exceed its target before shedding starts
+ * @param graceOperations the number of unanswered operations at which a ledger's grace ends early
  * @param minOperationsInFlight the number of unanswered operations below which nothing is shed
  * @param maxOperationsInFlight the limit on unanswered operations; one connection may use half
  * @param maxUnplacedBytes the limit on chunks that wait for the sequencer
@@ -30,6 +31,7 @@ record GatewaySettings(
         long readHedgeNanos,
         int targetDelayMillis,
         long overloadGraceNanos,
+        int graceOperations,
         int minOperationsInFlight,
         long maxOperationsInFlight,
         long maxUnplacedBytes,
@@ -54,7 +56,8 @@ record GatewaySettings(
                 settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
                 settings.getInt("gateway_target_delay_millis", 50),
                 settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
-                settings.getInt("gateway_min_operations_in_flight", Math.max(10_000, 60_000 / gatewayCount)),
+                settings.getInt("gateway_grace_operations", Math.max(20_000, 150_000 / gatewayCount)),
+                settings.getInt("gateway_min_operations_in_flight", Math.max(10_000, 30_000 / gatewayCount)),
                 settings.getLong("gateway_max_operations_in_flight", Math.min(memoryBytes / 512, 4_000_000)),
                 settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
                 settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),

@@ -40,6 +40,13 @@ final class LoadShedder {
         return lastDelayMillis;
     }
 
+    /** Starts shedding at the next update, if the delay is now above the target. */
+    void endGrace() {
+        if (excessNanos > 0) {
+            excessNanos = graceNanos;
+        }
+    }
+
     /** Advances by elapsedNanos, during which the delay was delayMillis. */
     void updateDelay(double delayMillis, long elapsedNanos) {
         lastDelayMillis = delayMillis;

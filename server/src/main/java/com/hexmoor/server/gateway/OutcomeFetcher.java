@@ -42,12 +42,12 @@ final class OutcomeFetcher {
     }
 
     /**
-     * Adds chunk's unanswered operations; chunks must come in position order. Successive attempts rotate through the
+     * Adds chunk's operations that are overdueNanos late; chunks must come in position order. Successive attempts rotate through the
      * operation's three remembered ledgers and their four replicas, which visits every pair of the two.
      */
-    void addChunk(TrackedChunk chunk) {
+    void addChunk(TrackedChunk chunk, long overdueNanos) {
         for (int index = 0; index < chunk.getEntryCount(); index++) {
-            if (chunk.getSubmission(index) != null) {
+            if (chunk.getSubmission(index) != null && !isExplainedByBacklog(chunk, index, overdueNanos)) {
                 int ledger = chunk.getLedger(index, chunk.fetchCount % TrackedChunk.MAX_LEDGERS);
                 addPosition(ledger, chunk.fetchCount % REPLICA_COUNT, chunk.getPosition(index));
             }
@@ -66,6 +66,15 @@ final class OutcomeFetcher {
             fetch.message.clear();
         });
         fetches.clear();
+    }
+
+    private boolean isExplainedByBacklog(TrackedChunk chunk, int index, long overdueNanos) {
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            if (overdueNanos < relayViews.getBacklogAllowanceNanos(chunk.getLedger(index, ledgerRank))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void addPosition(int ledger, int replicaRank, long position) {

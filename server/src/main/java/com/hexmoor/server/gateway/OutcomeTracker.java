@@ -67,7 +67,8 @@ final class OutcomeTracker {
         }
         chunk.firstPosition = firstPosition;
         chunk.timeMillis = timeMillis;
-        chunk.nextFetchNanos = runtime.getNanoTime() + settings.outcomeFetchNanos();
+        chunk.firstFetchNanos = runtime.getNanoTime() + settings.outcomeFetchNanos();
+        chunk.nextFetchNanos = chunk.firstFetchNanos;
         highestPosition = Math.max(highestPosition, firstPosition + chunk.operationCount - 1);
         placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
     }
@@ -131,7 +132,7 @@ final class OutcomeTracker {
         if (nowNanos >= chunk.nextFetchNanos && !chunk.isAnswered()) {
             expireEntries(chunk, nowNanos);
             chunk.compactEntries();
-            fetcher.addChunk(chunk);
+            fetcher.addChunk(chunk, nowNanos - chunk.firstFetchNanos);
             int backoffShift = Math.min(chunk.fetchCount++, MAX_FETCH_BACKOFF_SHIFT);
             // Rounded down, so that the chunks that wait long share their requests.
             long dueNanos = nowNanos + (settings.outcomeFetchNanos() << backoffShift);

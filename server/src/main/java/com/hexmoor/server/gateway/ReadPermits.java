@@ -20,6 +20,8 @@ final class ReadPermits {
         }
     }
 
+    private static final int OVERLOAD_DIVISOR = 64;
+
     private final long[] limits;
     private final long[] used = new long[Kind.values().length];
 
@@ -53,6 +55,12 @@ final class ReadPermits {
     void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
         used[kind.getIndex()] -= permitCount;
         connection.readPermits[kind.getIndex()] -= permitCount;
+    }
+
+    /** Returns whether balance reads hold more permits than they may while their ledger sheds operations. */
+    boolean exceedsOverloadShare(ClientConnection connection) {
+        int index = Kind.BALANCE_ITEMS.getIndex();
+        return connection.readPermits[index] > 0 && used[index] > limits[index] / OVERLOAD_DIVISOR;
     }
 
     boolean isIdle() {

@@ -91,6 +91,14 @@ final class RelayViews {
         return ledgers[ledger];
     }
 
+    /**
+     * Returns how long an answer from ledger may take because of its backlog. Asking a second time any sooner would
+     * only add to the load that causes the backlog.
+     */
+    long getBacklogAllowanceNanos(int ledger) {
+        return 2 * GatewaySettings.NANOS_PER_MILLI * ledgers[ledger].lagMillis();
+    }
+
     /** Returns the merged view of every ledger, or null before any report. */
     @Nullable
     ClusterHealth getMergedHealth() {

@@ -19,6 +19,7 @@ final class RequestHandler {
     private final NodeRuntime runtime;
     private final Timers timers;
     private final ClientOutput output;
+    private final AdmissionControl admission;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final ScopedQueries queries;
@@ -32,6 +33,7 @@ final class RequestHandler {
             GatewaySettings settings,
             Timers timers,
             ClientOutput output,
+            AdmissionControl admission,
             ReadPositions positions,
             BalanceReads balanceReads,
             ScopedQueries queries,
@@ -39,6 +41,7 @@ final class RequestHandler {
         this.runtime = runtime;
         this.timers = timers;
         this.output = output;
+        this.admission = admission;
         this.positions = positions;
         this.balanceReads = balanceReads;
         this.queries = queries;
@@ -70,6 +73,11 @@ final class RequestHandler {
         Reply.Failure refusal = validator.findDefect(request);
         if (refusal == null) {
             refusal = policy.checkRequest(connection.getToken(), request);
+        }
+        if (refusal == null
+                && request instanceof Request.ReadBalances read
+                && permits.exceedsOverloadShare(connection)) {
+            refusal = admission.findLaggingLedger(read.accounts());
         }
         if (refusal == null) {
             refusal = output.isBacklogged(connection)

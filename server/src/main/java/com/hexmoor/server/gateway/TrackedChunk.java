@@ -26,6 +26,7 @@ final class TrackedChunk {
 
     long firstPosition = NOT_PLACED;
     long timeMillis;
+    long firstFetchNanos;
     long nextFetchNanos = Long.MAX_VALUE;
     int fetchCount;
 

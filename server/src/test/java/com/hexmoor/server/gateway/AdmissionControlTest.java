@@ -7,6 +7,7 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,10 @@ class AdmissionControlTest {
         assertThat(committed.size()).isGreaterThan(4000 * CAPACITY * 95 / 100);
         assertThat(committed).allMatch(result -> result.latencyNanos() < 120 * Scheduler.MILLISECOND);
         assertThat(committed.size() + findResults(ErrorCode.OVERLOADED).size()).isEqualTo(client.results.size());
+
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_outcome_fetches_total"))
+                .as("outcomes requested from the replicas that are overloaded")
+                .isZero();
 
         sendLoad(CAPACITY / 2, 1500);
         client.results.clear();
@@ -96,6 +102,21 @@ class AdmissionControlTest {
         client.waitForAllResults();
 
         assertThat(findResults(null)).hasSameSizeAs(client.results.values());
+    }
+
+    @Test
+    void overloadLimitsBalanceReadsOfTheLaggingLedgerOnly() {
+        sendLoad(2 * CAPACITY, 1500);
+        client.sendRequest(
+                100,
+                Operations.createBalanceRead(0, USD, LongStream.range(0, 1000).toArray()));
+        long lagging = client.sendRequest(100, Operations.createBalanceRead(0, USD, 1));
+        long healthy = client.sendRequest(100, Operations.createBalanceRead(0, EUR, 1));
+
+        assertThat(((Reply.Failure) client.waitForReply(lagging)).code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(((Reply.Failure) client.waitForReply(healthy)).code())
+                .as("the read is admitted, and the scripted relays do not answer it")
+                .isEqualTo(ErrorCode.TIMEOUT);
     }
 
     @Test
