@@ -34,3 +34,6 @@ covers delayed replies and real old copies of a disk.
 - Trusted is not enough for ready. A trusted node can still lack an old segment that recovery discarded, and replacing
   the other two disks right then would lose it. At first the seeded test waited four seconds between disk faults for
   that repair, which only hid the window; readiness now waits instead.
+- Losing all three disks is beyond the rule, but it gave wrong answers, not just an outage. The whole-cluster simulation
+  showed the sequencers starting a new log, and gateways matching its positions with the old log's outcomes in the
+  replicas' histories. A leader now compares its log with the replicas' durable positions before it admits anything.

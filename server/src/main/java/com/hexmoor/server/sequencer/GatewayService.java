@@ -104,7 +104,7 @@ final class GatewayService {
         }
     }
 
-    void sendOutput(long nowNanos) {
+    void sendOutput(long nowNanos, boolean answersReads) {
         if (proposer == null) {
             return;
         }
@@ -122,7 +122,11 @@ final class GatewayService {
             if (raft.hasCommittedInTerm()) {
                 sendTokenReplies(gateway);
             }
-            sendReadPosition(gateway);
+            if (answersReads) {
+                sendReadPosition(gateway);
+            } else {
+                gateway.reads.clear();
+            }
         }
     }
 

@@ -29,6 +29,7 @@ final class LogRetention {
         final long[] durablePositions;
         long majorityPosition;
         long slowestPosition;
+        long fastestPosition;
 
         /** The log has dropped records through this position that the slowest replica may not have. */
         long unprotectedPosition;
@@ -49,6 +50,7 @@ final class LogRetention {
                     .toArray();
             majorityPosition = members.length == 0 ? 0 : members[(members.length - 1) / 2];
             slowestPosition = Arrays.stream(durablePositions).min().orElse(0);
+            fastestPosition = Arrays.stream(durablePositions).max().orElse(0);
         }
     }
 
@@ -60,6 +62,8 @@ final class LogRetention {
     private final long startNanos;
     private long nextCheckNanos;
     private boolean hasRecovered;
+    private long highestReportedPosition;
+    private boolean hasInformativeReport;
     private List<Raft.IndexRange> neededGaps = List.of();
 
     LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log) {
@@ -74,13 +78,31 @@ final class LogRetention {
     }
 
     void onDurablePositions(int peer, ByteReader message) {
+        boolean isInformative = true;
         for (int remaining = message.readCount(); remaining > 0; remaining--) {
             int ledger = message.readVarintAsInt();
             long position = message.readVarint();
+            // A restarted replica reports 0 until it has replayed its history.
+            isInformative &= position > 0;
             if (ledger < ledgers.size()) {
                 ledgers.get(ledger).report(peer, position);
             }
         }
+        hasInformativeReport |= isInformative;
+        highestReportedPosition = ledgers.stream()
+                .mapToLong(progress -> progress.fastestPosition)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether some ledger node has reported how far all of its replicas have executed. */
+    boolean hasInformativeReport() {
+        return hasInformativeReport;
+    }
+
+    /** Returns the highest of the replicas' latest reports. */
+    long getHighestReportedPosition() {
+        return highestReportedPosition;
     }
 
     /** Drops the segments that nobody needs, and requests the missing ones that a ledger does. */

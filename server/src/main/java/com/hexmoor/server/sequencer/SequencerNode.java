@@ -82,7 +82,7 @@ public final class SequencerNode implements Node {
         retention.checkSegments(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
-        gateways.sendOutput(nowNanos);
+        gateways.sendOutput(nowNanos, !isLogBehindReplica());
         slices.startScans();
         // The successor may need this node's vote, so it stays until that election has ended.
         if (onStopped != null && (nowNanos >= stopDeadlineNanos || (!raft.isLeader() && raft.isCurrent()))) {
@@ -98,7 +98,16 @@ public final class SequencerNode implements Node {
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
-        boolean isReady = retention.hasRecovered() && raft.isCurrent() && (!raft.isLeader() || raft.hasHealthyQuorum());
+        if (isLogBehindReplica()) {
+            problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
+                    + ", but the log ends at " + committedState.getPosition()
+                    + ": the sequencers have lost data, and admit nothing until their disks are restored.");
+        } else if (raft.isLeader() && !isLogVerified()) {
+            problems.add("Admits nothing until it has committed in its term and a ledger replica has reported.");
+        }
+        boolean isReady = retention.hasRecovered()
+                && raft.isCurrent()
+                && (!raft.isLeader() || (raft.hasHealthyQuorum() && isLogVerified()));
         return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems);
     }
 
@@ -112,6 +121,15 @@ public final class SequencerNode implements Node {
         this.onStopped = onStopped;
         stopDeadlineNanos = runtime.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS;
         raft.transferLeadership();
+    }
+
+    /** New operations must not take positions that the replicas have already executed in a lost log. */
+    private boolean isLogVerified() {
+        return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !isLogBehindReplica();
+    }
+
+    private boolean isLogBehindReplica() {
+        return raft.hasCommittedInTerm() && retention.getHighestReportedPosition() > committedState.getPosition();
     }
 
     private void applyEntry(LogEntry entry) {
@@ -140,7 +158,7 @@ public final class SequencerNode implements Node {
             nextTransferNanos = nowNanos + TRANSFER_RETRY_NANOS;
             raft.transferLeadership();
         }
-        gateways.setAdmitting(hasSpace && raft.hasHealthyQuorum() && !isStopping);
+        gateways.setAdmitting(hasSpace && raft.hasHealthyQuorum() && !isStopping && isLogVerified());
         return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
     }
 }

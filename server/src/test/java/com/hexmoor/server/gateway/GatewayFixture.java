@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Hello;
@@ -20,6 +21,7 @@ import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,12 @@ final class GatewayFixture {
                 machine.start(NodeFactory::createNode);
             } else if (role == Role.RELAY) {
                 machine.start(runtime -> {
+                    // In place of the ledger nodes: a leader admits nothing before the first report.
+                    var report = new ByteWriter()
+                            .writeByte(MessageType.DURABLE_POSITIONS)
+                            .writeVarint(0);
+                    config.findNodes(Role.SEQUENCER)
+                            .forEach(node -> runtime.connect(node.index()).send(report));
                     relays.add(new ScriptedRelay(runtime));
                     return relays.getLast();
                 });

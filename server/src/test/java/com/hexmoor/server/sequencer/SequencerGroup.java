@@ -10,7 +10,10 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -56,7 +59,7 @@ final class SequencerGroup {
                 case SEQUENCER -> machine.start(SequencerNode::new);
                 case RELAY -> machine.start(runtime -> publishedLog.createRelay(runtime, node.zone()));
                 case GATEWAY -> machine.start(TestGateway::new);
-                case LEDGER, STANDBY -> machine.start(_ -> new ScriptedNode((_, reply) -> sliceReplies.add(reply)));
+                case LEDGER, STANDBY -> machine.start(this::createLedgerNode);
             }
         }
         scheduler.runFor(SECOND / 10);
@@ -177,6 +180,16 @@ final class SequencerGroup {
         gateways.forEach(publishedLog::checkSession);
         assertThat(getStatus(findLeader()).position())
                 .isEqualTo(publishedLog.getEnd().position());
+    }
+
+    /** Sends an empty report once a second, since a leader admits nothing before its first one. */
+    private Node createLedgerNode(NodeRuntime runtime) {
+        var links = new PeerLinks(runtime);
+        var report = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(0);
+        return new ScriptedNode((_, reply) -> sliceReplies.add(reply), nowNanos -> {
+            IntStream.range(0, 3).forEach(sequencer -> links.getLink(sequencer).send(report));
+            return nowNanos + SECOND;
+        });
     }
 
     private void send(SimulatedProcess process, int sequencer, ByteWriter message) {
