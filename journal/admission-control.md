@@ -1,0 +1,66 @@
+# Admission control
+
+A gateway must keep useful throughput near capacity under overload, with bounded latency, and must refuse nothing after
+a short pause or because of one stale report. Its signals are queueing delays: each ledger's lag, plus the lag of the
+reporting relay behind the leader, and the age of its own oldest unplaced chunk. A delay describes the queue as it was
+that long ago, which makes simple rules oscillate.
+
+## The controller
+
+Four rules for the admitted fraction, in the simulator. The scripted ledger of `AdmissionControlTest` executes 10,000
+operations/s and reports its lag every 50 ms; the target is 50 ms. The figures cover seconds 10 to 20 of the overload.
+
+| Rule | p50, p99 at 2x (ms) | p50, p99 at 5x (ms) |
+|---|---|---|
+| On/off at 50 ms | 61, 156 | 202, 411 |
+| Linear from 50 to 200 ms | 135, 210 | 366, 674 |
+| exp(-excess / 200 ms) | 192, 193 | 654, 973 |
+| The same with an integral term (chosen) | 53, 55 | 53, 55 |
+
+I expected on/off to lose throughput. All four kept 100%, because this ledger's queue refills within one report; they
+differ in latency only. `LoadShedder` controls the fraction's logarithm, so that the loop gain does not grow with the
+overload factor.
+
+Shedding starts only after a second above the target. That lets a 400 ms pause of all relays, gateways or sequencers
+pass with no refusal. It costs a latency peak at the onset: 1.1 s at 2x and 4.4 s at 5x, under every rule.
+
+## Exemptions, and the collapse that they caused
+
+A gateway with few operations in flight sheds nothing, since closed-loop clients limit themselves. Neither does it shed
+a connection with under half the mean share. The cluster simulation found the flaw: an operation that timed out stays
+queued but is no longer in flight, so retries kept the count low while the backlog grew, and goodput stayed at zero. The
+exemptions now end when the delay reaches half the operation's timeout, or 2 s.
+
+## Real processes
+
+The model ledger keeps its speed under a backlog. Real replicas do not. These runs used one local cluster each (4
+ledgers on one single-worker node per zone, 2 gateways, 200,000 accounts, `clearing`, deferred reads, tmpfs, results
+not verified). The 32-core machine was shared, with a load average of 43 to 96, and closed-loop capacity moved between
+250,000 and 610,000/s. Each figure is one run, so the gains are indications only.
+
+| Change, cumulative | Offered | Acknowledged/s | Seen in the gateway's metrics |
+|---|---|---|---|
+| First version | 900,000; 700,000 | 20,000; 129,000 | At 700,000, about one outcome fetch per operation and one hedge per read, all sent to the overloaded replicas |
+| Fetches and hedges wait twice the ledger's lag longer; a lower in-flight minimum | 700,000 | 0 from the sixth second | No fetches, but the grace second queued 336,000 operations on one gateway. In a repeat, the replicas' threads were in outcome repair |
+| The grace ends at 150,000 unanswered operations | 900,000 | 267,000; 68,000 just after the onset | 43,000 balance reads waited on one gateway during that dip |
+| Balance reads of a shedding ledger get 1/64 of their limit | 900,000 | 219,000; 90,000 just after the onset | The load generator started with a 2 s burst |
+| The same cluster again, with a smooth start | 900,000 | 586,000; worst 2 s, 468,000 | 95% of outcomes within 100 ms, all within 500 ms |
+
+Closed-loop runs before and after the last row gave 607,000 and 444,000/s. The gain of the read limit by itself is not
+established. What remains is a dip of several seconds after a sudden burst. Its likely cause is that replicas fall out
+of their relay's batch window and catch up on the slower repair path; I did not confirm that.
+
+## Tracking cost
+
+Each chunk has two parallel arrays, of 12 bytes per operation. A ring of slots would be cheaper, but one operation that
+waits for minutes would block its reuse. A chunk that is still open after 250 ms is compacted to its unanswered entries.
+
+`GatewayBenchmark` times the node thread without sockets and TLS, with 15% FX and each outcome arriving three times. On
+the same busy machine:
+
+| Connections | Operations per frame | ns per operation | Bytes allocated per operation |
+|---|---|---|---|
+| 8 | 250 | 240-360 | 86 |
+| 10,000 | 10 | 510-730 | 100 |
+
+The bytes are arrays per chunk and per message, including the simulated link's copies; no object exists per operation.
