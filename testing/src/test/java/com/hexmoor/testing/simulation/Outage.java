@@ -9,6 +9,7 @@ import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ final class Outage {
     private static final long PROGRESS_TIMEOUT_NANOS = 15 * SECOND;
     /** Time for gateways to learn that a ledger has lost its majority; it exceeds the links' silence timeout. */
     private static final long DETECTION_NANOS = 4 * SECOND;
+    /** Time for replicas to sync and report, and for the sequencers to drop segments. */
+    private static final long TRUNCATION_NANOS = 3 * SECOND;
 
     private static final String PROMISE = "transfers that avoid the failure keep committing";
 
@@ -26,10 +29,12 @@ final class Outage {
     private final RandomChoices random;
     private final Scenario scenario;
     private final Workload workload;
+    private final DiskDamage damage;
     private final int lostLedger;
     private final String lostCode;
 
-    Outage(SimulationContext context, Workload workload) {
+    Outage(SimulationContext context, Supervisor supervisor, Workload workload) {
+        damage = new DiskDamage(context, supervisor);
         this.context = context;
         scenario = context.getScenario();
         this.workload = workload;
@@ -56,6 +61,9 @@ final class Outage {
         probeOtherLedgers();
         if (losesMajority() && random.drawChance(0.3)) {
             requireRefusal();
+        }
+        if (scenario == Scenario.TWO_REPLICAS_LOST && random.drawChance(0.5)) {
+            eraseSurvivors(victims);
         }
     }
 
@@ -119,6 +127,17 @@ final class Outage {
         List<SimulatedClient.Call> calls = workload.submitOperations(workload.getAdmin(), probes);
         requireFinished(calls);
         calls.forEach(call -> PromiseViolation.require(call.getLastResult().isCommitted(), PROMISE, call::toString));
+    }
+
+    /** Leaves the log as the only copy of what the two lost replicas missed, after time for it to be truncated. */
+    private void eraseSurvivors(List<SimulatedMachine> victims) {
+        workload.scheduleProbes(TRUNCATION_NANOS);
+        context.getScheduler().runFor(TRUNCATION_NANOS);
+        for (SimulatedMachine host : context.findMachines(node -> node.ledgers().contains(lostLedger))) {
+            if (!victims.contains(host)) {
+                damage.replaceDisk(host, new SimulatedDisk(random.source()));
+            }
+        }
     }
 
     private void requireRefusal() {

@@ -83,7 +83,7 @@ final class Simulation {
         workload.scheduleTraffic((int) random.drawLogUniform(50, random.drawChance(0.1) ? 5000 : 1000), trafficNanos);
         new DurabilityCheck(context, supervisor).scheduleChecks(trafficNanos);
         if (scenario.isOutage()) {
-            new Outage(context, workload).runOutage(trafficNanos);
+            new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);

@@ -1,0 +1,57 @@
+# The simulator is judged by the bugs planted for it
+
+**Problem.** The first whole-cluster simulation passed 40,000 seeds at once. That could mean correct nodes or a blind
+simulator, and the seed count cannot tell which.
+
+**Method.** Plant one bug at a time in a copy of the production code, and count the seeds that fail. Then measure line
+coverage of the node packages, and read what was never reached.
+
+| Planted bug | Failing seeds | First check to fail |
+|---|---|---|
+| Leader and followers acknowledge before fsync | 0 of 500, then 62 of 500 | Durable on a majority |
+| The log never calls fsync | 497 of 500 | Durable on a majority |
+| A new log segment's directory is not synced | 488 of 500 | Durable on a majority |
+| A restarted sequencer, even with an empty disk, votes at once | 5 of 500 | A follower stops on a contradicted commit |
+| A credit is applied before its transfer is decided | First at seed 5 | A replica rebuilds; serial equivalence |
+| A read includes an undecided credit | 203 of 500 | A read reflects a prefix; totals are conserved |
+| A balance read ignores its minimum position | 81 of 500 | Reads never go backwards |
+| A leader answers reads without confirming its term | 0 of 500, then 6 of 1,000 | Reads never go backwards |
+| The id index is forgotten at a restart, so a retry applies twice | 151 of 500 | A replica rebuilds; serial equivalence |
+| A resent chunk is sequenced again | 15 of 500 | Sequenced at most once |
+| A checkpoint commits before the history is synced | 130 of 500 | A replica rebuilds |
+| A chain link omits its correction | First at seed 26 | A replica rebuilds; serial equivalence |
+| Bounds wrap at 64 bits | First at seed 21 | Serial equivalence |
+| The log is truncated on one replica's report | 0 of 500, then 3 of 25 `TWO_REPLICAS_LOST` seeds | A healed cluster finishes every operation |
+| A leader commits an entry of an earlier term by counting copies | 0 of 500 | Only `SequencerFailoverTest` catches it |
+
+## What the survivors changed
+
+- **Acknowledgement before fsync.** The guess was that a power loss right after an acknowledgement would expose it. It
+  does not: after a power loss everywhere the longest of three logs wins, so all three fsyncs must be slower than the
+  whole path to the client. The simulator now recovers a copy of each sequencer's synced data after an acknowledgement.
+- **The deposed leader.** A gateway learns the new term from the other sequencers, so isolating the leader alone is
+  harmless. The partition must hold a gateway too, and clients must read in the fraction of a second before the leader
+  steps down. That is now a fault of its own, followed by dense probes.
+- **Early truncation.** It needs two replicas down for seconds and then the loss of the survivor's disk. No unit test
+  caught it either. The scenario with two lost replicas now does that.
+
+## What it found in the product
+
+| Finding | How |
+|---|---|
+| Congestion collapse: timed-out operations stayed queued but no longer counted as in flight, so the gateway never shed load, and every retry timed out | Three of about 20,000 seeds, once bursts of 5,000 operations met a slow sequencer or lagging replicas. The tempting reading was that the drawn settings were unfairly tight. |
+| After all three sequencers lost their disks, clients got `committed` for transfers that never ran: the gateway fetched the old log's outcomes at the new log's positions | Coverage showed that no seed reached the refusal of a contradicting log. `LostLogTest` was written for that branch. |
+
+The checker's own first failure was its mistake: an account opening may repeat another principal's.
+
+Over at most 2,500 seeds, line coverage was 99% in `graph` and `raft`, 98% in `relay`, 97% in `query`, 96% in
+`sequencer`, 95% in `storage`, 93% in `ledger` and 90% in `gateway`. The largest gaps are limits of many megabytes, the
+splitting of account tables, and token scopes and revocation.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| Drop, duplicate and reorder single messages | Links are TCP. Code that tolerated a gap in a stream would be dead code. |
+| A list of failing seeds as regression tests | Any change to a node shifts the random draws, so the seed soon tests something else. |
+| Wall-clock intervals and a linearizability search in the checker | Every answer carries a position, so the highest position seen before a call gives the real-time order without a clock or a search. |
