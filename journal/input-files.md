@@ -14,6 +14,11 @@ An opening balance can never be changed, so a misread or half-applied accounts f
 | An unquoted `1,000` | | It shifts the later fields and still parses, so a field with no column in the header is an error. |
 | Title rows | | Skipped, unless one has three integers and may be an account. |
 
+A file sorted by ledger would load one ledger at a time, so its blocks are submitted from 16 parts of the file in turn.
+On 40 ledgers and a shared 32-core machine, with data on tmpfs, 30 million rows then took 50 s at a load average of
+38-56. In file order, opening alone had taken about 55 s at a load average of 78, so the gain of the interleaving by
+itself is not established.
+
 ## Check
 
 A generator of saved-file variants produced 68 forms of an accounts file and 34 of a transfers file. None was silently

@@ -5,6 +5,9 @@ import com.hexmoor.client.HexmoorClient;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The result of comparing a whole cluster with a serial replay of its published order, at one position. */
@@ -36,12 +39,13 @@ public record Verification(long position, long accountCount, List<ReplicaCheck> 
         }
     }
 
-    /** Prints each unreachable replica and each mismatch kept, and then a summary if there is no mismatch. */
+    /** Prints each unreachable node and each mismatch kept, and then a summary if there is no mismatch. */
     public void printReport(PrintWriter out) {
-        for (ReplicaCheck replica : getUnreachableReplicas()) {
-            out.println("NOT CHECKED: " + replica.ledger() + " on " + replica.nodeId() + " did not answer ("
-                    + replica.failure() + ")");
-        }
+        Map<String, List<ReplicaCheck>> unreachableByNode = getUnreachableReplicas().stream()
+                .collect(Collectors.groupingBy(ReplicaCheck::nodeId, TreeMap::new, Collectors.toList()));
+        unreachableByNode.forEach((nodeId, checks) -> out.println("NOT CHECKED: "
+                + checks.stream().map(ReplicaCheck::ledger).collect(Collectors.joining(", ")) + " on " + nodeId
+                + " did not answer (" + checks.getFirst().failure() + ")"));
         mismatches.getDescriptions().forEach(description -> out.println("MISMATCH: " + description));
         if (mismatches.getCount() == 0) {
             out.printf(
