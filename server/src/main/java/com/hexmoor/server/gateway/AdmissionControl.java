@@ -50,7 +50,7 @@ final class AdmissionControl {
     private static final Reply.Failure NO_LEADER =
             new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
     private static final Reply.Failure LEADER_NOT_ACCEPTING =
-            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the sequencer leader takes no work; check its disk");
+            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the sequencer leader takes no work; see its status");
     private static final Reply.Failure NO_RELAY =
             new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
     private static final Reply.Failure SHUTTING_DOWN = createOverloaded("the gateway is shutting down");
@@ -143,6 +143,9 @@ final class AdmissionControl {
     /** Returns one sentence for each cause for which operations are now refused. */
     List<String> describeProblems() {
         var problems = new ArrayList<String>();
+        if (LEADER_NOT_ACCEPTING.equals(sequencerRefusal)) {
+            problems.add(LEADER_NOT_ACCEPTING.message());
+        }
         if (sequencerShedder.getAdmittedFraction() < 1 && sequencer.isAcceptingChunks()) {
             problems.add(SEQUENCER_LAGGING.message());
         }
