@@ -1,5 +1,8 @@
 package com.hexmoor.server.process;
 
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
@@ -17,6 +20,15 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 final class Sockets {
     private static final boolean HAS_EPOLL = Epoll.isAvailable();
 
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
+
+    /** Built into every Linux kernel, and allowed to every user. */
+    private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+
+    private static final RawUnixChannelOption CONGESTION_CONTROL =
+            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.length);
+
     private Sockets() {}
 
     static String getTransportName() {
@@ -28,15 +40,27 @@ final class Sockets {
     }
 
     static Channel createChannel() {
-        return HAS_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        return HAS_EPOLL ? disablePacing(new EpollSocketChannel()) : new NioSocketChannel();
     }
 
     static ServerChannel createServerChannel() {
-        return HAS_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return HAS_EPOLL ? disablePacing(new EpollServerSocketChannel()) : new NioServerSocketChannel();
     }
 
     /** Returns read buffers that grow, for a busy socket, until one system call reads a whole batch. */
     static RecvByteBufAllocator createReceiveAllocator() {
         return new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
+    }
+
+    /**
+     * Where the system's default is BBR, it spreads each tick's burst over time and all but stops a link for 200 ms
+     * every 10 s; see journal/cluster-latency.md. Accepted sockets inherit the choice.
+     */
+    private static <T extends Channel> T disablePacing(T channel) {
+        channel.config()
+                .setOption(
+                        CONGESTION_CONTROL,
+                        ByteBuffer.allocateDirect(RENO.length).put(RENO).flip());
+        return channel;
     }
 }
