@@ -41,6 +41,13 @@ coverage of the node packages, and read what was never reached.
 |---|---|
 | Congestion collapse: timed-out operations stayed queued but no longer counted as in flight, so the gateway never shed load, and every retry timed out | Three of about 20,000 seeds, once bursts of 5,000 operations met a slow sequencer or lagging replicas. The tempting reading was that the drawn settings were unfairly tight. |
 | After all three sequencers lost their disks, clients got `committed` for transfers that never ran: the gateway fetched the old log's outcomes at the new log's positions | Coverage showed that no seed reached the refusal of a contradicting log. `LostLogTest` was written for that branch. |
+| A gateway stayed without any relay for good: its predecessor's delayed subscription replaced its own, and the replaced link stayed open | Seed 20556 at commit 1a637c3 |
+| A replica that had caught up kept reporting that it could not, after a late reply from a sequencer | Seeds 8617 and 22239 at that commit |
+
+Four more of the 30,000 seeds at that commit missed a progress deadline, and remain open. Seeds 13695, 21455 and 21523
+draw a relay window of 32 positions and pass with 4,096: operations outside the window are finished by direct repair,
+which is slow for a long chain. Seed 27660 offers thousands of operations to a sequencer with 208-byte batches; the
+gateway sheds load, but the backlog is not finished after 60 s.
 
 The checker's own first failure was its mistake: an account opening may repeat another principal's.
 

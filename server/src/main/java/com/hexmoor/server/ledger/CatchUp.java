@@ -108,7 +108,7 @@ final class CatchUp {
             advanced = end.position() > start.position() && inbox.addSlice(start, end, items, false);
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
-        } else if (status == Slice.STATUS_TRUNCATED) {
+        } else if (status == Slice.STATUS_TRUNCATED && link.equals(pendingLink)) {
             problem = "the log no longer has its operations after position "
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }

@@ -29,6 +29,8 @@ final class Gateways {
         GatewayPeer replaced = bySlot[link.getPeer()];
         if (replaced != null) {
             remove(replaced.link());
+            // A delayed subscription may replace a newer one, whose gateway then has to subscribe again.
+            replaced.link().close();
         }
         var gateway = new GatewayPeer(link, session, new ResultStream());
         bySlot[link.getPeer()] = gateway;

@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
 
 import com.hexmoor.client.LibraryConnection;
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -100,7 +101,7 @@ final class SimulatedClient {
     void sendRequest(Request request, Consumer<@Nullable Reply> onReply) {
         long observedPosition = context.getHistory().getObservedPosition();
         getConnection().sendRequest(request, timeoutMillis, reply -> {
-            context.getScheduler().trace(() -> "client " + request + " -> " + reply);
+            context.getScheduler().trace(() -> "client " + request + " -> " + describeReply(reply));
             if (reply != null) {
                 var recorder = new ReadRecorder(context, principal, observedPosition);
                 seenPosition = Math.max(seenPosition, recorder.recordReply(request, reply));
@@ -156,6 +157,14 @@ final class SimulatedClient {
             context.getScheduler().schedule(drawRetryDelay(), this::sendRetries);
         }
         retries.add(call);
+    }
+
+    /** A page of records prints its identity hash, which would differ between two runs of one seed. */
+    private String describeReply(@Nullable Reply reply) {
+        return String.valueOf(
+                reply instanceof Reply.Records records
+                        ? ReplyMapper.createLogEntries(records, context.getLedgers())
+                        : reply);
     }
 
     private void sendRetries() {
