@@ -1,0 +1,59 @@
+package com.hexmoor.testing.scenario;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that all scenarios share. */
+final class ScenarioOptions {
+    static final int LEDGER_COUNT = 40;
+
+    @Option(names = "--rate", description = "Transfers a second during a fault.")
+    long rate = 200_000;
+
+    @Option(names = "--accounts", description = "Accounts of each workload.")
+    long accountCount = 30_000_000;
+
+    @Option(
+            names = "--duration",
+            description = "Seconds of a fault (30), of a capacity run (60), or of stalled-ledger and history (600).")
+    @Nullable
+    Integer durationSeconds;
+
+    @Option(names = "--warm-up", description = "Seconds of load before a measurement.")
+    int warmUpSeconds = 10;
+
+    @Option(names = "--ledger", description = "The ledger that fails; it gets its own nodes.")
+    String failingLedger = "EUR";
+
+    @Option(names = "--ledger-nodes", description = "Nodes in each zone for the other ledgers.")
+    int ledgerNodeCount = 4;
+
+    @Option(names = "--round-trip-ms", description = "Delay between nodes (2.5 for capacity and rules, otherwise 0).")
+    @Nullable
+    Double roundTripMillis;
+
+    @Option(names = "--capacity", description = "For overload: the known capacity on clearing, instead of a search.")
+    @Nullable
+    Long capacity;
+
+    @Option(names = "--rules", split = ",", description = "For scheduling-rules: the rules to measure.")
+    List<String> schedulingRules = List.of("locks", "bounds", "deferred");
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Override a setting on every node.")
+    Map<String, String> settings = new TreeMap<>();
+
+    @Option(names = "--directory", description = "Where to create the cluster's temporary directory.")
+    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--keep", description = "Keep that directory, with its logs and bench reports.")
+    boolean keepsDirectory;
+
+    int getDurationSeconds(int defaultSeconds) {
+        return Objects.requireNonNullElse(durationSeconds, defaultSeconds);
+    }
+}
