@@ -17,7 +17,12 @@ public final class QueuePool {
 
         /** A close of queue's account has committed. */
         void onClosed(AccountQueue queue, long overdraftLimit);
+
+        /** The queues of the first count accounts may be about to become empty. The owner may overwrite accounts. */
+        default void prefetchAccounts(long[] accounts, int count) {}
     }
+
+    private static final int PREFETCH_RUN = 128;
 
     final boolean exactOnly;
     final Owner owner;
@@ -34,6 +39,7 @@ public final class QueuePool {
     private final IdAllocator queueIds = new IdAllocator();
     private final IdAllocator entryIds = new IdAllocator();
     private final Bounds widenedBounds = new Bounds();
+    private final long[] prefetchAccounts = new long[PREFETCH_RUN];
     private AccountQueue[] queues = {};
     private Entry[] entries = {new Entry(IdAllocator.NONE)};
 
@@ -110,15 +116,15 @@ public final class QueuePool {
 
     /** Touches only this pool and its owner, so pools may run it concurrently. */
     void resolveDecidedEntries() {
-        for (int item = 0; item < decidedIds.size(); item++) {
-            int decidedId = decidedIds.getInt(item);
-            Entry entry = entries[decidedId < 0 ? ~decidedId : decidedId];
-            AccountQueue queue = queues[entry.queueId];
-            queue.resolve(entry, decidedId > 0);
-            if (queue.needsAdvance()) {
-                markDirty(queue);
-            } else if (queue.isEmpty() && !queue.dirty) {
-                owner.onEmpty(queue);
+        for (int start = 0; start < decidedIds.size(); start += PREFETCH_RUN) {
+            int count = Math.min(decidedIds.size() - start, PREFETCH_RUN);
+            // This short loop overlaps the cache misses of entries and queues, and the owner's those of accounts.
+            for (int item = 0; item < count; item++) {
+                prefetchAccounts[item] = queues[getDecidedEntry(start + item).queueId].account;
+            }
+            owner.prefetchAccounts(prefetchAccounts, count);
+            for (int item = start; item < start + count; item++) {
+                resolveEntry(getDecidedEntry(item), decidedIds.getInt(item) > 0);
             }
         }
         decidedIds.clear();
@@ -128,6 +134,21 @@ public final class QueuePool {
         if (!queue.dirty) {
             queue.dirty = true;
             dirtyIds.addInt(queue.id);
+        }
+    }
+
+    private Entry getDecidedEntry(int item) {
+        int decidedId = decidedIds.getInt(item);
+        return entries[decidedId < 0 ? ~decidedId : decidedId];
+    }
+
+    private void resolveEntry(Entry entry, boolean committed) {
+        AccountQueue queue = queues[entry.queueId];
+        queue.resolve(entry, committed);
+        if (queue.needsAdvance()) {
+            markDirty(queue);
+        } else if (queue.isEmpty() && !queue.dirty) {
+            owner.onEmpty(queue);
         }
     }
 }

@@ -53,7 +53,7 @@ final class AccountShard implements QueuePool.Owner {
             for (int item = 0; item < count; item++) {
                 prefetchNumbers[item] = planShard.checks[start + item].account;
             }
-            prefetchSum += table.prefetchAll(prefetchNumbers, count);
+            prefetchAccounts(prefetchNumbers, count);
         }
     }
 
@@ -165,6 +165,11 @@ final class AccountShard implements QueuePool.Owner {
         AccountQueue queue = queues.takeQueue(account, 0);
         table.setQueue(table.find(account), queue.getId());
         return queue;
+    }
+
+    @Override
+    public void prefetchAccounts(long[] accounts, int count) {
+        prefetchSum += table.prefetchAll(accounts, count);
     }
 
     @Override

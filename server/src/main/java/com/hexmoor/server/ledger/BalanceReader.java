@@ -1,30 +1,31 @@
 package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.query.UndoLog;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Optional;
 import org.agrona.collections.LongHashSet;
 
 /**
  * Answers balance reads at the position that a relay gave them.
  *
  * <p>The relay that feeds this replica puts its reads in the feed, so the replica is exactly at their position and
- * needs no old versions. Another relay's reads may find it ahead; they are then corrected from the history.
+ * needs no old versions. Another relay's reads may find it ahead; they are then corrected from the history in the
+ * background, or refused with STATE_RETRY if that would take much work.
  */
 final class BalanceReader {
     private static final int MAX_WAITING_READS_PER_ACCOUNT = 4096;
     private static final int MAX_WAITING_READS = 200_000;
     private static final int MAX_EARLY_REQUESTS = 1024;
-    private static final int MAX_CORRECTIONS = 16;
-    private static final int MAX_CORRECTION_BYTES = 4 << 20;
+    private static final int MAX_CORRECTIONS = 2;
+
+    /** About 512 KiB of history. */
+    private static final int MAX_CORRECTION_RECORDS = 8192;
 
     /** The reads of one message; their answers go to out. */
     record Request(long position, ByteReader items, ResultStream out) {}
@@ -34,12 +35,14 @@ final class BalanceReader {
     private final int ledger;
     private final Executor executor;
     private final History history;
+    private final BackgroundQueue correctionQueue;
     private final List<Request> earlyRequests = new ArrayList<>();
     private final List<LateRead> lateReads = new ArrayList<>();
     private int waitingCount;
     private int correctionCount;
 
-    BalanceReader(int ledger, Executor executor, History history) {
+    BalanceReader(int ledger, Executor executor, History history, BackgroundQueue correctionQueue) {
+        this.correctionQueue = correctionQueue;
         this.ledger = ledger;
         this.executor = executor;
         this.history = history;
@@ -109,55 +112,42 @@ final class BalanceReader {
             List<Balance> balances = uncorrected;
             uncorrected = new ArrayList<>();
             if (correctionCount == MAX_CORRECTIONS) {
-                correct(balances, new byte[0]);
+                refuseReads(balances);
                 return;
             }
             correctionCount++;
-            history.fetchAfter(request.position, MAX_CORRECTION_BYTES, records -> {
-                correctionCount--;
-                correct(balances, records);
-            });
+            var accounts = new LongHashSet();
+            balances.forEach(read -> accounts.add(read.account));
+            history.flush(() -> history.scan(
+                    correctionQueue,
+                    scanner -> Optional.ofNullable(UndoLog.readForAccounts(
+                            scanner,
+                            ledger,
+                            request.position,
+                            capturedPosition,
+                            accounts::contains,
+                            MAX_CORRECTION_RECORDS)),
+                    undoLog -> {
+                        correctionCount--;
+                        undoLog.ifPresentOrElse(log -> answerReads(balances, log), () -> refuseReads(balances));
+                    }));
         }
 
-        /** Subtracts the later transfers. An account that was opened or updated since is read again instead. */
-        private void correct(List<Balance> balances, byte[] records) {
-            var laterAmounts = new Long2LongHashMap(0);
-            var administered = new LongHashSet();
-            var record = new HistoryRecord();
-            var operation = new Operation();
-            var reader = new ByteReader();
-            for (int offset = 0; offset < records.length && record.position < capturedPosition; ) {
-                offset = record.parse(records, offset);
-                if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
-                    reader.wrap(records, record.payloadOffset, record.payloadLength)
-                            .readVarint();
-                    OperationCodec.decode(reader, operation);
-                    addEffects(operation, laterAmounts, administered);
-                }
-            }
+        private void answerReads(List<Balance> balances, UndoLog undoLog) {
             for (Balance read : balances) {
-                boolean exact = record.position >= capturedPosition && !administered.contains(read.account);
-                request.out.addBalance(
-                        read.token,
-                        request.position,
-                        exact ? read.state : ResultStream.STATE_RETRY,
-                        read.balance - laterAmounts.get(read.account),
-                        read.overdraftLimit);
+                if (undoLog.isOpenedLater(read.account)) {
+                    request.out.addBalance(read.token, request.position, ResultStream.STATE_NOT_FOUND, 0, 0);
+                } else {
+                    undoLog.createVisitor((_, balance, overdraftLimit, state) -> request.out.addBalance(
+                                    read.token, request.position, state, balance, overdraftLimit))
+                            .visitAccount(read.account, read.balance, read.overdraftLimit, read.state);
+                }
             }
         }
 
-        private void addEffects(Operation operation, Long2LongHashMap amounts, LongHashSet administered) {
-            if (operation.type != Operation.TRANSFER) {
-                administered.add(operation.account);
-            }
-            for (int leg = 0; leg < operation.legCount; leg++) {
-                if (operation.legLedgers[leg] == ledger) {
-                    long account = operation.legAccounts[leg];
-                    long sum = amounts.remove(account) + operation.legAmounts[leg];
-                    if (sum != 0) {
-                        amounts.put(account, sum);
-                    }
-                }
+        private void refuseReads(List<Balance> balances) {
+            for (Balance read : balances) {
+                request.out.addBalance(read.token, request.position, ResultStream.STATE_RETRY, 0, 0);
             }
         }
     }

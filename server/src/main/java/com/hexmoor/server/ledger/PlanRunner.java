@@ -83,7 +83,7 @@ final class PlanRunner {
                         start + count * index / plans.length,
                         start + count * (index + 1) / plans.length));
         // A proof assumes that no account is opened and no limit or state changes during the round.
-        boolean provable = Arrays.stream(plans).allMatch(plan -> plan.hasOnlyTransfers);
+        boolean provable = hasOnlyTransfers();
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
                 idCheckers[shard].claimIds(plan, plan.shards[shard]);
@@ -106,6 +106,15 @@ final class PlanRunner {
             decideOperations(plan);
         }
         decider.graph.drainOnWorkers(workers, minEntryCount);
+    }
+
+    private boolean hasOnlyTransfers() {
+        for (Plan plan : plans) {
+            if (!plan.hasOnlyTransfers) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void preparePlan(Plan plan, int firstIndex, int limitIndex) {

@@ -84,7 +84,7 @@ final class Replica implements ReplicaView {
         List<NodeConfig> siblings = runtime.getCluster().findReplicas(ledger).stream()
                 .filter(node -> node.index() != runtime.getSelf().index())
                 .toList();
-        balances = new BalanceReader(ledger, executor, history);
+        balances = new BalanceReader(ledger, executor, history, runtime.createBackgroundQueue("balance-undo"));
         catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
         repair = new OutcomeRepair(runtime, ledger, executor, history, peers, siblings);
         checkpointer = new Checkpointer(runtime, executor, history, idIndex, checkpoints);

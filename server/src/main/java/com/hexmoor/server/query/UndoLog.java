@@ -1,16 +1,19 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.HistoryScanner;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** The net changes to a ledger's accounts between two positions, which turn the later state into the earlier one. */
-final class UndoLog {
+public final class UndoLog {
     private record Terms(long overdraftLimit, int state) {}
 
     /** An account whose amounts cancel out is absent. */
@@ -22,7 +25,45 @@ final class UndoLog {
     /** Reads the operations in (afterPosition, toPosition], which must be decided and written. */
     UndoLog(HistoryScanner scanner, int ledger, long afterPosition, long toPosition) {
         visitAppliedOperations(
-                scanner, afterPosition, toPosition, (record, operation) -> addOperation(ledger, record, operation));
+                scanner,
+                afterPosition,
+                toPosition,
+                (record, operation) -> addOperation(ledger, _ -> true, record, operation));
+    }
+
+    private UndoLog() {}
+
+    /**
+     * Reads the changes to accounts in (afterPosition, toPosition], where only the operations on those accounts must be
+     * decided. Returns null if the history ends before toPosition, or has over maxRecordCount records in the range.
+     */
+    public static @Nullable UndoLog readForAccounts(
+            HistoryScanner scanner,
+            int ledger,
+            long afterPosition,
+            long toPosition,
+            LongPredicate accounts,
+            int maxRecordCount) {
+        var log = new UndoLog();
+        var decoder = new RecordDecoder();
+        HistoryRecord record = scanner.record;
+        boolean found = scanner.advanceToPosition(afterPosition + 1);
+        for (int count = 0; found && count < maxRecordCount; count++, found = scanner.next()) {
+            if (record.position <= toPosition
+                    && record.outcome != Outcome.UNDECIDED
+                    && decoder.decodeIfApplied(record)) {
+                log.addOperation(ledger, accounts, record, decoder.operation);
+            }
+            if (record.position >= toPosition) {
+                return log;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the account was opened between the two positions, and so has no earlier state. */
+    public boolean isOpenedLater(long account) {
+        return openedAccounts.contains(account);
     }
 
     /** Visits the operations in (afterPosition, toPosition] that changed the ledger. */
@@ -38,9 +79,9 @@ final class UndoLog {
     }
 
     /** Returns a visitor of the later state that passes the earlier state to target. */
-    AccountVisitor createVisitor(AccountVisitor target) {
+    public AccountVisitor createVisitor(AccountVisitor target) {
         return (number, balance, overdraftLimit, state) -> {
-            if (!openedAccounts.contains(number)) {
+            if (!isOpenedLater(number)) {
                 Terms terms = earlierTerms.get(number);
                 target.visitAccount(
                         number,
@@ -51,7 +92,7 @@ final class UndoLog {
         };
     }
 
-    private void addOperation(int ledger, HistoryRecord record, Operation operation) {
+    private void addOperation(int ledger, LongPredicate accounts, HistoryRecord record, Operation operation) {
         if (operation.type == Operation.OPEN_ACCOUNT) {
             openedAccounts.add(operation.account);
         } else if (operation.type == Operation.UPDATE_ACCOUNT && !earlierTerms.containsKey(operation.account)) {
@@ -59,7 +100,7 @@ final class UndoLog {
             earlierTerms.put(operation.account, new Terms(record.auxiliary & Long.MAX_VALUE, state));
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
-            if (operation.legLedgers[leg] == ledger) {
+            if (operation.legLedgers[leg] == ledger && accounts.test(operation.legAccounts[leg])) {
                 long account = operation.legAccounts[leg];
                 long netAmount = netAmounts.get(account) + operation.legAmounts[leg];
                 if (netAmount == 0) {

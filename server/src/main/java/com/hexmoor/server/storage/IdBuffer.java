@@ -19,11 +19,18 @@ final class IdBuffer implements IdSource {
     /** Keeps the partitions' counts in separate cache lines. */
     private static final int COUNT_STRIDE = 16;
 
+    private static final int[] NO_KEYS = {};
+    private static final long[] NO_LOCATIONS = {};
+
     /** An entry is the key's low 32 bits, which a lookup scans, and (location << 16 | the key's high 16 bits). */
     private static final class Shard {
         int[][] keyChunks = new int[1][];
         long[][] locationChunks = new long[1][];
         int count;
+
+        // The chunks that the last entry went to; reaching them through the arrays would cost two more cache misses.
+        int[] tailKeys = NO_KEYS;
+        long[] tailLocations = NO_LOCATIONS;
 
         Shard copy() {
             var copy = new Shard();
@@ -63,9 +70,19 @@ final class IdBuffer implements IdSource {
         if (offset == 0) {
             allocateChunk(shard, chunk);
         }
-        shard.keyChunks[chunk][offset] = (int) key;
-        shard.locationChunks[chunk][offset] = location << HIGH_KEY_BITS | key >>> Integer.SIZE;
+        shard.tailKeys[offset] = (int) key;
+        shard.tailLocations[offset] = location << HIGH_KEY_BITS | key >>> Integer.SIZE;
         partitionCounts[(IdIndex.getPartition(key << (Long.SIZE - KEY_BITS)) + 1) * COUNT_STRIDE]++;
+    }
+
+    /** Loads the memory that adding key will write. The caller must consume the result. */
+    long prefetchTail(long key) {
+        Shard shard = shards[(int) (key >>> shardShift)];
+        if (shard == null) {
+            return 0;
+        }
+        int offset = shard.count & chunkMask;
+        return shard.tailKeys[offset] + shard.tailLocations[offset];
     }
 
     /** Returns a location of key that satisfies isMatch, or -1. Newer chunks are searched first. */
@@ -158,6 +175,8 @@ final class IdBuffer implements IdSource {
             shard.keyChunks[chunk] = new int[chunkMask + 1];
             shard.locationChunks[chunk] = new long[chunkMask + 1];
         }
+        shard.tailKeys = shard.keyChunks[chunk];
+        shard.tailLocations = shard.locationChunks[chunk];
     }
 
     private void readShard(Shard shard, int firstIndex, long fromKey, long toKey, IdEntries into) {

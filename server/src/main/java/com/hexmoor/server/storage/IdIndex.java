@@ -82,7 +82,11 @@ public final class IdIndex {
 
     /** Like {@link #prefetch} for the first count hashes, which it overwrites; more of the cache misses overlap. */
     public long prefetchAll(long[] hashes, int count) {
-        return filter.prefetchAll(hashes, count);
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            sum += activeBuffer.prefetchTail(hashes[item] >>> KEY_SHIFT);
+        }
+        return sum + filter.prefetchAll(hashes, count);
     }
 
     /** Returns a location of hash that satisfies isMatch; if there is none, inserts location and returns -1. */

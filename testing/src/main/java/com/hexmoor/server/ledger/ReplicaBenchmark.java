@@ -8,6 +8,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.LogCursor;
@@ -22,16 +23,15 @@ import java.util.Map;
 
 /**
  * Measures one replica, with its id index, history and checkpoints, on the busiest ledger's part of a workload. The
- * other ledgers' reads all pass, and arrive one slice later. Generating the input is not timed.
+ * benchmark answers as a relay would if the other ledgers' reads all pass, one slice later. Generating the input and
+ * the answers is not timed. The state hash is the same for every worker count and slice size.
  *
  * <p>Arguments: data directory, worker count, workload, ledger count, account count of all ledgers, operations per
  * slice, and millions of transfers. With one ledger there is no FX.
  */
-public final class ReplicaBenchmark {
+public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
     private static final long TIME_MILLIS = 1_800_000_000_000L;
-
-    private record Input(byte[] slice, byte[] reads) {}
 
     private final BenchmarkRuntime runtime;
     private final Replica replica;
@@ -41,8 +41,13 @@ public final class ReplicaBenchmark {
     private final ByteWriter record = new ByteWriter();
     private final Slice slice = new Slice(LogCursor.START);
     private final ResultStream reads = new ResultStream();
-    private final List<Input> inputs = new ArrayList<>();
-    private byte[] delayedReads = new byte[0];
+    private final List<byte[]> slices = new ArrayList<>();
+
+    /** The legs on other ledgers, as bit sets, of the operations in slices; indexed by position modulo its length. */
+    private final long[] remoteLegs = new long[ROUND_OPERATIONS];
+
+    private final byte[] localIdRanks = new byte[ROUND_OPERATIONS];
+
     private long position;
 
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations) {
@@ -65,6 +70,30 @@ public final class ReplicaBenchmark {
         var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]));
         benchmark.openAccounts(population);
         benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000);
+    }
+
+    @Override
+    public void onPassed(long passedPosition, int participantIndex, long tightestRead) {
+        reads.addPassed(passedPosition, ResultStream.ALL_PARTICIPANTS, tightestRead);
+    }
+
+    @Override
+    public void onReads(long readPosition, int ledger, byte[] bytes, int offset, int length) {
+        int index = (int) (readPosition % ROUND_OPERATIONS);
+        if (remoteLegs[index] == 0) {
+            return;
+        }
+        scratch.clear();
+        // Each other ledger has two legs.
+        for (int rank = 0; rank <= Long.bitCount(remoteLegs[index]) / 2; rank++) {
+            if (rank != localIdRanks[index]) {
+                scratch.writeByte(rank).writeSignedVarint(LegRead.PASSED);
+            }
+        }
+        for (long legs = remoteLegs[index]; legs != 0; legs &= legs - 1) {
+            scratch.writeByte(Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs)).writeSignedVarint(LegRead.PASSED);
+        }
+        reads.addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
     }
 
     private void openAccounts(Population population) {
@@ -111,8 +140,11 @@ public final class ReplicaBenchmark {
         OperationCodec.encode(operation, scratch.clear().writeVarint(1));
         record.clear().writeVarint(scratch.getLength()).writeBytes(scratch);
         slice.addRecord(++position, TIME_MILLIS, record.getArray(), 0, record.getLength());
-        if (operation.participantCount > 1) {
-            reads.addPassed(position, ResultStream.ALL_PARTICIPANTS, LegRead.PASSED);
+        int index = (int) (position % ROUND_OPERATIONS);
+        localIdRanks[index] = (byte) operation.findParticipant(0);
+        remoteLegs[index] = 0;
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            remoteLegs[index] |= operation.legLedgers[leg] == 0 ? 0 : 1L << leg;
         }
         if (position % sliceOperations == 0) {
             finishSlice();
@@ -121,29 +153,32 @@ public final class ReplicaBenchmark {
 
     private void finishSlice() {
         slice.drainTo(new LogCursor(position, 0), scratch.clear());
-        inputs.add(new Input(scratch.toByteArray(), delayedReads));
-        reads.drainTo(scratch.clear());
-        delayedReads = scratch.toByteArray();
+        slices.add(scratch.toByteArray());
     }
 
     /** Returns the time taken. */
     private long executeInputs() {
-        // The second, empty slice carries the last reads.
+        // The second, empty slice is followed by the last answers.
         finishSlice();
         finishSlice();
-        long startNanos = System.nanoTime();
-        for (Input input : inputs) {
-            var in = new ByteReader(input.slice);
+        long totalNanos = 0;
+        for (byte[] sliceBytes : slices) {
+            reads.drainTo(scratch.clear());
+            byte[] answers = scratch.toByteArray();
+            long startNanos = System.nanoTime();
+            var in = new ByteReader(sliceBytes);
             replica.inbox.addSlice(LogCursor.decode(in), LogCursor.decode(in), in.readSection(), true);
-            replica.inbox.add(new Inbox.ResultsItem(new ByteReader(input.reads), input.reads.length));
+            replica.inbox.add(new Inbox.ResultsItem(new ByteReader(answers), answers.length));
             runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), replica.inbox::isEmpty);
             replica.executor.collectPublication(true);
-            replica.executor.decider.results.clear();
+            replica.executor.decider.results.drainTo(record.clear());
+            totalNanos += System.nanoTime() - startNanos;
+            ResultStream.decode(new ByteReader().wrap(record.getArray(), 0, record.getLength()), this);
         }
-        inputs.clear();
+        slices.clear();
         if (replica.executor.graph.getUndecidedCount() != 0) {
             throw new IllegalStateException("undecidedCount=" + replica.executor.graph.getUndecidedCount());
         }
-        return System.nanoTime() - startNanos;
+        return totalNanos;
     }
 }

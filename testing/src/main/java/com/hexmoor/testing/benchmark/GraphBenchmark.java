@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Measures queueing and resolving a batch on one core, without account lookup. Every transfer has two legs and stays
- * undecided until the whole batch is queued, as if each also waited for another ledger.
+ * Measures queueing and resolving a batch on one core, with arrays in place of the account table. Every transfer has two
+ * legs and stays undecided until the whole batch is queued, as if each also waited for another ledger. As in a replica,
+ * an account has a queue only while it has entries, and the graph is drained once for each group of inputs.
  */
 public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool.Owner {
     private static final int TOTAL_TRANSFERS = 3_000_000;
+    private static final int DRAIN_INTERVAL = 128;
 
     /** A read of one passing id check. */
     private static final byte[] REMOTE_READS = {1, 0};
@@ -28,17 +30,23 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final DependencyGraph graph = new DependencyGraph(List.of(pool), false, this);
+    private final int[] queueIds;
+    private final long[] balances;
     private long position;
     private long decidedCount;
     private long committedCount;
 
-    private GraphBenchmark() {}
+    private GraphBenchmark(int accountCount, long balance) {
+        queueIds = new int[accountCount];
+        balances = new long[accountCount];
+        Arrays.fill(balances, balance);
+    }
 
     public static void main(String[] arguments) {
         for (int batchSize : new int[] {10_000, 1000, 10_000, 100_000}) {
-            new GraphBenchmark().measure("spread over accounts", batchSize, 2 * batchSize, 1L << 40);
-            new GraphBenchmark().measure("one funded pair", batchSize, 2, 1L << 40);
-            new GraphBenchmark().measure("one nearly empty pair", batchSize, 2, 100);
+            new GraphBenchmark(2 * batchSize, 1L << 40).measure("spread over accounts", batchSize);
+            new GraphBenchmark(2, 1L << 40).measure("one funded pair", batchSize);
+            new GraphBenchmark(2, 100).measure("one nearly empty pair", batchSize);
         }
     }
 
@@ -49,29 +57,27 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     }
 
     @Override
-    public void onEmpty(AccountQueue queue) {}
+    public void onEmpty(AccountQueue queue) {
+        balances[(int) queue.getAccount()] = queue.getBalance();
+        queueIds[(int) queue.getAccount()] = 0;
+        pool.releaseQueue(queue);
+    }
 
     @Override
     public void onClosed(AccountQueue queue, long overdraftLimit) {}
 
-    private void measure(String name, int batchSize, int accountCount, long balance) {
-        var queues = new AccountQueue[accountCount];
-        Arrays.setAll(queues, account -> pool.takeQueue(account, balance));
+    private void measure(String name, int batchSize) {
         var random = new SplittableRandom(1);
-        int[] payers = random.ints(batchSize, 0, accountCount).toArray();
+        int[] payers = random.ints(batchSize, 0, balances.length).toArray();
         long[] amounts = random.longs(batchSize, 1, 100).toArray();
         var batchNanos = new long[TOTAL_TRANSFERS / batchSize];
         for (int batch = 0; batch < batchNanos.length; batch++) {
             long startNanos = System.nanoTime();
-            for (int index = 0; index < batchSize; index++) {
-                addTransfer(queues[payers[index]], queues[payers[index] ^ 1], amounts[index]);
+            for (int start = 0; start < batchSize; start += DRAIN_INTERVAL) {
+                addTransfers(payers, amounts, start, Math.min(start + DRAIN_INTERVAL, batchSize));
             }
-            for (long resolved = position - batchSize + 1; resolved <= position; resolved++) {
-                Decision decision = graph.findDecision(resolved);
-                if (decision != null) {
-                    graph.addRemoteReads(decision, REMOTE_READS, 0, REMOTE_READS.length);
-                    graph.drain();
-                }
+            for (long first = position - batchSize + 1; first <= position; first += DRAIN_INTERVAL) {
+                addRemoteReads(first, first + DRAIN_INTERVAL);
             }
             batchNanos[batch] = System.nanoTime() - startNanos;
         }
@@ -83,6 +89,30 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         System.out.printf(
                 "%,7d transfers, %-22s median %6.3f ms, %5.1f ns per leg, %3.0f%% committed%n",
                 batchSize, name, medianNanos / 1e6, medianNanos / 2.0 / batchSize, 100.0 * committedCount / position);
+    }
+
+    private void addTransfers(int[] payers, long[] amounts, int start, int limit) {
+        for (int index = start; index < limit; index++) {
+            addTransfer(getOrCreateQueue(payers[index]), getOrCreateQueue(payers[index] ^ 1), amounts[index]);
+        }
+        graph.drain();
+    }
+
+    private void addRemoteReads(long firstPosition, long limitPosition) {
+        for (long readPosition = firstPosition; readPosition < limitPosition; readPosition++) {
+            Decision decision = graph.findDecision(readPosition);
+            if (decision != null) {
+                graph.addRemoteReads(decision, REMOTE_READS, 0, REMOTE_READS.length);
+            }
+        }
+        graph.drain();
+    }
+
+    private AccountQueue getOrCreateQueue(int account) {
+        if (queueIds[account] == 0) {
+            queueIds[account] = pool.takeQueue(account, balances[account]).getId();
+        }
+        return pool.getQueue(queueIds[account]);
     }
 
     private void addTransfer(AccountQueue payer, AccountQueue payee, long amount) {
@@ -98,7 +128,6 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
                 Long.MIN_VALUE,
                 Long.MAX_VALUE - amount,
                 Outcome.BALANCE_OVERFLOW);
-        graph.drain();
     }
 
     private void addLeg(
