@@ -95,7 +95,7 @@ final class CapacityScenarios {
      * Times one batch on the idle cluster at two round trips. The slope is the number of sequential round trips, and
      * those that sequencing does not explain are exchanges between the relay and the replicas.
      */
-    private String measureRounds(Workload workload) throws IOException {
+    private String measureRounds(Workload workload) {
         DelayProxy proxy = Objects.requireNonNull(context.getCluster().proxy, "--round-trip-ms must be positive");
         try (HexmoorClient client = context.getCluster().connectClient()) {
             double fastMillis = timeBatch(client, workload);

@@ -8,7 +8,6 @@ import com.hexmoor.client.OperationBatch;
 import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.ResultCode;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
@@ -24,7 +23,7 @@ final class DirectClient {
     private DirectClient() {}
 
     /** Opens every account of population with a low balance. Bench then finds them open. */
-    static void openLowBalances(ScenarioCluster cluster, Population population) throws IOException {
+    static void openLowBalances(ScenarioCluster cluster, Population population) {
         try (HexmoorClient client = cluster.connectClient()) {
             var opener = new AccountOpener(
                     client.withTimeout(Duration.ofMinutes(1)),

@@ -154,7 +154,7 @@ final class FaultScenarios {
                 / report.summarizeTimeline(pointer, 0, LEAD_SECONDS).getAverage();
     }
 
-    private static long readPosition(ScenarioCluster cluster) throws IOException {
+    private static long readPosition(ScenarioCluster cluster) {
         try (HexmoorClient client = cluster.connectClient()) {
             return HexmoorClient.await(client.readPosition());
         }

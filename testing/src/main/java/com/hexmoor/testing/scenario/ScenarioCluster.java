@@ -15,9 +15,9 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,13 +29,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary local cluster in which one ledger has its own nodes, and whose links may be delayed. */
 final class ScenarioCluster implements AutoCloseable {
-    private static final int METRICS_TIMEOUT_MILLIS = 5000;
+    private static final int HTTP_TIMEOUT_MILLIS = 5000;
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
     final Path directory;
@@ -43,6 +44,7 @@ final class ScenarioCluster implements AutoCloseable {
     final int failingLedger;
     final @Nullable DelayProxy proxy;
 
+    private final ClientConfig clientConfig;
     private final boolean keepsDirectory;
     private final Map<NodeConfig, LocalCluster> launchers = new HashMap<>();
     private final List<Process> commands = new ArrayList<>();
@@ -58,6 +60,7 @@ final class ScenarioCluster implements AutoCloseable {
         config = isolateLedger(
                 LocalCluster.create(directory, topology, new Settings(settings)).getConfig());
         ClusterToml.write(new ClusterFiles(directory).getClusterFile(), config);
+        clientConfig = ClientConfig.load(new ClusterFiles(directory).getClientFile());
         proxy = roundTripMillis > 0 ? new DelayProxy() : null;
         if (proxy == null) {
             LocalCluster launcher = LocalCluster.open(directory);
@@ -103,7 +106,7 @@ final class ScenarioCluster implements AutoCloseable {
     void waitUntilReady(List<NodeConfig> nodes) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
         for (NodeConfig node : nodes) {
-            while (readMetric(node, "node_ready").sum() != 1) {
+            while (fetchPage(node, "/readyz").isEmpty()) {
                 if (!isRunning(node) || System.nanoTime() - deadlineNanos > 0) {
                     throw new IllegalStateException(
                             "node " + node.id() + " has exited or is not ready; --keep keeps its log");
@@ -133,19 +136,10 @@ final class ScenarioCluster implements AutoCloseable {
 
     /** Returns a metric's value for each set of labels; none if node does not answer. */
     DoubleStream readMetric(NodeConfig node, String name) {
-        try {
-            URLConnection connection =
-                    URI.create(node.getHttpUrl() + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
-            connection.setReadTimeout(METRICS_TIMEOUT_MILLIS);
-            try (var input = connection.getInputStream()) {
-                return new String(input.readAllBytes(), StandardCharsets.UTF_8)
-                        .lines()
-                        .filter(line -> line.split("[ {]", 2)[0].equals("hexmoor_" + name))
-                        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)));
-            }
-        } catch (IOException e) {
-            return DoubleStream.empty();
-        }
+        return fetchPage(node, "/metrics").stream()
+                .flatMap(String::lines)
+                .filter(line -> line.split("[ {]", 2)[0].equals("hexmoor_" + name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)));
     }
 
     /** Returns the resident memory of node's process. */
@@ -160,8 +154,8 @@ final class ScenarioCluster implements AutoCloseable {
         }
     }
 
-    HexmoorClient connectClient() throws IOException {
-        return HexmoorClient.connect(ClientConfig.load(new ClusterFiles(directory).getClientFile()));
+    HexmoorClient connectClient() {
+        return HexmoorClient.connect(clientConfig);
     }
 
     /** Starts a hexmoor command with the JVM options of bin/hexmoor. It writes to outputFile and outputFile.log. */
@@ -213,6 +207,23 @@ final class ScenarioCluster implements AutoCloseable {
             System.err.println("kept " + directory);
         } else if (Files.exists(directory)) {
             deleteTree(directory);
+        }
+    }
+
+    /** Returns the body of a successful GET. */
+    private Optional<String> fetchPage(NodeConfig node, String path) {
+        try {
+            var connection = (HttpURLConnection)
+                    URI.create(node.getHttpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+            connection.setRequestProperty("Authorization", "Bearer " + clientConfig.token());
+            try (var input = connection.getInputStream()) {
+                return Optional.of(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException e) {
+            return Optional.empty();
         }
     }
 
