@@ -32,13 +32,15 @@ public final class QueuePool {
     /** The entries that {@link #resolveDecidedEntries} will resolve: the id if committed, or else its complement. */
     final IntArrayList decidedIds = new IntArrayList();
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     // Set by the graph.
     int index;
     int indexBits;
 
     private final IdAllocator queueIds = new IdAllocator();
     private final IdAllocator entryIds = new IdAllocator();
-    private final Bounds widenedBounds = new Bounds();
     private final long[] prefetchAccounts = new long[PREFETCH_RUN];
     private AccountQueue[] queues = {};
     private Entry[] entries = {new Entry(IdAllocator.NONE)};
@@ -74,6 +76,7 @@ public final class QueuePool {
      */
     public long evaluateWidened(
             int queueId, long balance, long debits, long credits, long minimum, long maximum, int code) {
+        var widenedBounds = new Bounds();
         if (queueId == IdAllocator.NONE) {
             widenedBounds.reset(balance);
         } else if (queues[queueId].hasUndecidedClose()) {
@@ -118,10 +121,15 @@ public final class QueuePool {
     void resolveDecidedEntries() {
         for (int start = 0; start < decidedIds.size(); start += PREFETCH_RUN) {
             int count = Math.min(decidedIds.size() - start, PREFETCH_RUN);
+            long sum = 0;
             // This short loop overlaps the cache misses of entries and queues, and the owner's those of accounts.
             for (int item = 0; item < count; item++) {
-                prefetchAccounts[item] = queues[getDecidedEntry(start + item).queueId].account;
+                Entry entry = getDecidedEntry(start + item);
+                AccountQueue queue = queues[entry.queueId];
+                prefetchAccounts[item] = queue.account;
+                sum += entries[entry.nextId].delta + queue.entryCount;
             }
+            prefetchSum += sum;
             owner.prefetchAccounts(prefetchAccounts, count);
             for (int item = start; item < start + count; item++) {
                 resolveEntry(getDecidedEntry(item), decidedIds.getInt(item) > 0);

@@ -57,6 +57,16 @@ final class AccountShard implements QueuePool.Owner {
         }
     }
 
+    /** Loads the accounts of evaluated checks again; another worker may have evaluated them. */
+    void prefetchSlots(PlanShard planShard) {
+        long sum = 0;
+        for (int index = 0; index < planShard.checkCount; index++) {
+            long slot = planShard.checks[index].slot;
+            sum += slot < 0 ? 0 : table.getBalance(slot) + table.getQueue(slot);
+        }
+        prefetchSum += sum;
+    }
+
     /** Sets check's read as of the last executed operation, and changes nothing. */
     void evaluate(PlannedCheck check) {
         if (!prepareCheck(check)) {

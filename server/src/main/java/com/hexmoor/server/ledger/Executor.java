@@ -10,7 +10,6 @@ import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.GraphCodec;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
@@ -34,7 +33,9 @@ final class Executor {
     private final IdKeys idKeys;
     private final PlanRunner runner;
     private final PlanInput input = new PlanInput();
-    private final WorkerPool workers;
+    private final NodeRuntime runtime;
+    private final WorkerSelector selector = new WorkerSelector();
+    private final boolean selectsWorkers;
     private final int parallelThreshold;
     private final HistoryRecord record = new HistoryRecord();
     private LogCursor cursor = LogCursor.START;
@@ -51,12 +52,13 @@ final class Executor {
                 new Decider(history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
         graph = decider.graph;
         publisher = new ChainPublisher(graph);
-        workers = runtime.getWorkers();
+        this.runtime = runtime;
         var plans = new Plan[accounts.shards.length];
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
         Arrays.setAll(plans, index -> new Plan(input, ledger, ledgerCode, idKeys, plans.length));
-        runner = new PlanRunner(plans, workers, history, idIndex, accounts.shards, decider);
+        runner = new PlanRunner(plans, runtime.getWorkers(), history, idIndex, accounts.shards, decider);
         parallelThreshold = settings.getInt("parallel_threshold", 2048);
+        selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
     }
 
     /** Returns the end of the executed input; operations through it may still be undecided. */
@@ -133,7 +135,7 @@ final class Executor {
     /** Applies other replicas' reads and outcomes. */
     void applyResults(ByteReader results) {
         ResultStream.decode(results, decider);
-        graph.drainOnWorkers(workers, getMinParallelEntryCount());
+        graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
     }
 
     /** Completes the unpublished results with the new reads and, under deferred reads, the new chain links. */
@@ -184,7 +186,7 @@ final class Executor {
 
     /** Resolving an entry is a small part of an operation's work, but it also needs only one pass. */
     private int getMinParallelEntryCount() {
-        return canUseWorkers() ? Math.ceilDiv(parallelThreshold, 2) : Integer.MAX_VALUE;
+        return canUseWorkers() && selector.prefersWorkers() ? Math.ceilDiv(parallelThreshold, 2) : Integer.MAX_VALUE;
     }
 
     private void startInput(byte[] bytes, boolean inHistory) {
@@ -193,11 +195,23 @@ final class Executor {
         input.count = 0;
     }
 
+    private void runLargeInput() {
+        long startNanos = runtime.getNanoTime();
+        if (selector.prefersWorkers()) {
+            runner.runOnWorkers(getMinParallelEntryCount());
+        } else {
+            runner.runInline();
+        }
+        if (selectsWorkers) {
+            selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
+        }
+    }
+
     private void finishInput(LogCursor end) {
         if (input.count > 0) {
             lastOperationPosition = input.positions[input.count - 1];
             if (canUseWorkers() && input.count >= parallelThreshold) {
-                runner.runOnWorkers(getMinParallelEntryCount());
+                runLargeInput();
             } else {
                 runner.runInline();
             }

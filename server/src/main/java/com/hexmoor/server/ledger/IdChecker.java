@@ -17,13 +17,21 @@ final class IdChecker {
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader reader = new ByteReader();
     private final Operation decoded = new Operation();
-    private final LongPredicate matchesClaimed = this::matchesClaimed;
     private final PlanInput input;
-    private int claimedIndex;
     private boolean sameContent;
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
+
+    /** Allocated by the claiming thread, so that writing it for every id causes no false sharing. */
+    private final class Claim implements LongPredicate {
+        int inputIndex;
+
+        @Override
+        public boolean test(long location) {
+            return matchesClaimed(inputIndex, location);
+        }
+    }
 
     IdChecker(IdIndex index, History history, PlanInput input) {
         this.index = index;
@@ -37,12 +45,14 @@ final class IdChecker {
 
     /** Claims the ids in one shard of plan, and marks the operations whose ids were already claimed. */
     void claimIds(Plan plan, PlanShard shard) {
+        var claim = new Claim();
         for (int start = 0; start < shard.idCount; start += prefetchHashes.length) {
             int count = Math.min(shard.idCount - start, prefetchHashes.length);
             System.arraycopy(shard.idHashes, start, prefetchHashes, 0, count);
             prefetchSum += index.prefetchAll(prefetchHashes, count);
             for (int item = start; item < start + count; item++) {
-                claimId(plan, shard.idInputIndexes[item], shard.idHashes[item]);
+                claim.inputIndex = shard.idInputIndexes[item];
+                claimId(plan, claim, shard.idHashes[item]);
             }
         }
     }
@@ -52,9 +62,9 @@ final class IdChecker {
         return index.find(hash, location -> hasKey(location, space, high, low));
     }
 
-    private void claimId(Plan plan, int inputIndex, long idHash) {
-        claimedIndex = inputIndex;
-        long originalLocation = index.findOrInsert(idHash, input.locations[inputIndex], matchesClaimed);
+    private void claimId(Plan plan, Claim claim, long idHash) {
+        int inputIndex = claim.inputIndex;
+        long originalLocation = index.findOrInsert(idHash, input.locations[inputIndex], claim);
         if (originalLocation >= 0) {
             PlannedOperation operation = plan.getOperation(inputIndex);
             operation.originalLocation = originalLocation;
@@ -64,7 +74,7 @@ final class IdChecker {
         }
     }
 
-    private boolean matchesClaimed(long location) {
+    private boolean matchesClaimed(int claimedIndex, long location) {
         int offset = input.payloadOffsets[claimedIndex];
         int length = input.payloadLengths[claimedIndex];
         long space = decodeKeySpace(input.bytes, offset, length);

@@ -25,14 +25,12 @@ final class Plan {
     private final int ledger;
     private final String ledgerCode;
     private final IdKeys idKeys;
-    private final Operation decoded = new Operation();
-    private final ByteReader reader = new ByteReader();
+    private Operation decoded = new Operation();
+    private ByteReader reader = new ByteReader();
     private PlannedOperation[] operations = {};
 
     /** The checks in operation order, each as (its index in its shard << SHARD_BITS | the shard). */
     private int[] checkHandles = {};
-
-    private int checkCount;
 
     Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount) {
         this.input = input;
@@ -52,11 +50,20 @@ final class Plan {
         return shards[handle & ((1 << SHARD_BITS) - 1)].checks[handle >>> SHARD_BITS];
     }
 
+    /**
+     * Moves the objects that decoding writes for every operation to the calling thread's allocation buffer. Long-lived
+     * ones end up sharing cache lines, and card table lines, with those of other workers.
+     */
+    void reallocateScratch() {
+        decoded = new Operation();
+        reader = new ByteReader();
+        Arrays.setAll(shards, shard -> shards[shard].reallocate());
+    }
+
     void decode(int newFirstIndex, int newLimitIndex) {
         firstIndex = newFirstIndex;
         limitIndex = newLimitIndex;
         hasOnlyTransfers = true;
-        checkCount = 0;
         for (PlanShard shard : shards) {
             shard.clear();
         }
@@ -64,8 +71,12 @@ final class Plan {
             operations =
                     RecordArrays.growToInclude(operations, limitIndex - firstIndex, index -> new PlannedOperation());
         }
-        for (int index = firstIndex; index < limitIndex; index++) {
-            decodeOperation(index, getOperation(index));
+        for (int index = firstIndex, checkCount = 0; index < limitIndex; index++) {
+            PlannedOperation operation = getOperation(index);
+            operation.firstCheck = checkCount;
+            operation.checkLimit = checkCount;
+            decodeOperation(index, operation);
+            checkCount = operation.checkLimit;
         }
     }
 
@@ -120,14 +131,12 @@ final class Plan {
         input.isRepeat[inputIndex] = false;
         input.isRejected[inputIndex] = operation.expired;
         input.isUnproven[inputIndex] = operation.multiLedger || operation.expired || !mayBeProven;
-        operation.firstCheck = checkCount;
         if (decoded.type == Operation.TRANSFER) {
             planTransfer(inputIndex, operation);
         } else {
             hasOnlyTransfers = false;
-            planAdministration(inputIndex);
+            planAdministration(inputIndex, operation);
         }
-        operation.checkLimit = checkCount;
     }
 
     private void planTransfer(int inputIndex, PlannedOperation operation) {
@@ -135,6 +144,7 @@ final class Plan {
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
             if (decoded.conditionLedgers[condition] == ledger) {
                 PlannedCheck check = addCheck(
+                        operation,
                         inputIndex,
                         PlannedCheck.CONDITION,
                         Rank.FIRST_CONDITION + condition,
@@ -145,27 +155,33 @@ final class Plan {
                 check.code = Outcome.CONDITION_FAILED;
             }
         }
-        int firstLegCheck = checkCount;
+        int firstLegCheck = operation.checkLimit;
         for (int leg = 0; leg < decoded.legCount; leg++) {
             if (decoded.legLedgers[leg] != ledger) {
                 continue;
             }
             long account = decoded.legAccounts[leg];
             int earlier = firstLegCheck;
-            while (earlier < checkCount && getCheck(earlier).account != account) {
+            while (earlier < operation.checkLimit && getCheck(earlier).account != account) {
                 earlier++;
             }
-            if (earlier < checkCount) {
+            if (earlier < operation.checkLimit) {
                 // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
                 getCheck(earlier).amount += decoded.legAmounts[leg];
                 operation.nettedLegs |= 1L << leg;
             } else {
-                addCheck(inputIndex, PlannedCheck.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+                addCheck(
+                        operation,
+                        inputIndex,
+                        PlannedCheck.LEG,
+                        Rank.FIRST_LEG + leg,
+                        account,
+                        decoded.legAmounts[leg]);
             }
         }
     }
 
-    private void planAdministration(int inputIndex) {
+    private void planAdministration(int inputIndex, PlannedOperation operation) {
         if (decoded.type == Operation.CREATE_LEDGER) {
             var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
             if (!createdCode.equals(ledgerCode)) {
@@ -177,6 +193,7 @@ final class Plan {
         }
         boolean opens = decoded.type == Operation.OPEN_ACCOUNT;
         PlannedCheck check = addCheck(
+                operation,
                 inputIndex,
                 opens ? PlannedCheck.OPEN : PlannedCheck.UPDATE,
                 Rank.ACCOUNT,
@@ -186,12 +203,13 @@ final class Plan {
         check.state = decoded.state;
     }
 
-    private PlannedCheck addCheck(int inputIndex, int kind, int rank, long account, long amount) {
+    private PlannedCheck addCheck(
+            PlannedOperation operation, int inputIndex, int kind, int rank, long account, long amount) {
         int shard = AccountShard.getShard(account, shards.length);
-        if (checkCount == checkHandles.length) {
-            checkHandles = Arrays.copyOf(checkHandles, Math.max(16, 2 * checkCount));
+        if (operation.checkLimit == checkHandles.length) {
+            checkHandles = Arrays.copyOf(checkHandles, Math.max(16, 2 * checkHandles.length));
         }
-        checkHandles[checkCount++] = shards[shard].checkCount << SHARD_BITS | shard;
+        checkHandles[operation.checkLimit++] = shards[shard].checkCount << SHARD_BITS | shard;
         PlannedCheck check = shards[shard].addCheck();
         check.inputIndex = inputIndex;
         check.kind = kind;

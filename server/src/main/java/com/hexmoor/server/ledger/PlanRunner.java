@@ -76,12 +76,10 @@ final class PlanRunner {
     }
 
     private void runRound(int start, int count, int minEntryCount) {
-        workers.runAll(
-                plans.length,
-                index -> preparePlan(
-                        plans[index],
-                        start + count * index / plans.length,
-                        start + count * (index + 1) / plans.length));
+        workers.runAll(plans.length, index -> {
+            plans[index].reallocateScratch();
+            preparePlan(plans[index], start + count * index / plans.length, start + count * (index + 1) / plans.length);
+        });
         // A proof assumes that no account is opened and no limit or state changes during the round.
         boolean provable = hasOnlyTransfers();
         workers.runAll(shards.length, shard -> {
@@ -188,6 +186,7 @@ final class PlanRunner {
     }
 
     private void applyChecks(PlanShard planShard, AccountShard shard) {
+        shard.prefetchSlots(planShard);
         for (int index = 0; index < planShard.checkCount; index++) {
             PlannedCheck check = planShard.checks[index];
             if (!input.isUnproven[check.inputIndex]) {

@@ -12,6 +12,15 @@ final class PlanShard {
     int[] idInputIndexes = {};
     int idCount;
 
+    /** Returns an instance that takes over this one's arrays. */
+    PlanShard reallocate() {
+        var copy = new PlanShard();
+        copy.checks = checks;
+        copy.idHashes = idHashes;
+        copy.idInputIndexes = idInputIndexes;
+        return copy;
+    }
+
     void clear() {
         checkCount = 0;
         idCount = 0;

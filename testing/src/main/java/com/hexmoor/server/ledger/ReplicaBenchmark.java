@@ -18,8 +18,10 @@ import com.hexmoor.testing.benchmark.BenchmarkRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Measures one replica, with its id index, history and checkpoints, on the busiest ledger's part of a workload. The
@@ -27,7 +29,8 @@ import java.util.Map;
  * the answers is not timed. The state hash is the same for every worker count and slice size.
  *
  * <p>Arguments: data directory, worker count, workload, ledger count, account count of all ledgers, operations per
- * slice, and millions of transfers. With one ledger there is no FX.
+ * slice, millions of transfers, and any settings as NAME=VALUE.
+ * With one ledger there is no FX.
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
@@ -63,8 +66,11 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     }
 
     public static void main(String[] arguments) throws IOException {
-        var runtime = new BenchmarkRuntime(
-                Path.of(arguments[0]), Integer.parseInt(arguments[1]), Map.of("scheduling", "deferred"));
+        Map<String, String> settings = Arrays.stream(arguments)
+                .skip(7)
+                .map(argument -> argument.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        var runtime = new BenchmarkRuntime(Path.of(arguments[0]), Integer.parseInt(arguments[1]), settings);
         var population = new Population(
                 Workload.parseName(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
         var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]));
