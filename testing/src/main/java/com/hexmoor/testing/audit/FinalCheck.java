@@ -1,0 +1,111 @@
+package com.hexmoor.testing.audit;
+
+import com.hexmoor.cli.verify.Mismatches;
+import com.hexmoor.cli.verify.OrderVerifier;
+import com.hexmoor.cli.verify.ReplicaVerifier;
+import com.hexmoor.cli.verify.ReplicaVerifier.ReplicaCheck;
+import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.model.HexmoorException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** Reads the published order and every replica from a cluster that may still be recovering, and runs the checkers. */
+final class FinalCheck {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+
+    private final HexmoorClient client;
+    private final Duration recoveryTimeout;
+    private final AuditReport report;
+    private final PrintWriter diagnostics;
+    private final SerialExecutor executor = new SerialExecutor();
+
+    FinalCheck(HexmoorClient client, Duration recoveryTimeout, AuditReport report, PrintWriter diagnostics) {
+        this.client = client.withTimeout(CALL_TIMEOUT);
+        this.recoveryTimeout = recoveryTimeout;
+        this.report = report;
+        this.diagnostics = diagnostics;
+    }
+
+    void checkRecording(Recording recording, AuditWorkload workload) {
+        var results = new ResultChecker(recording, workload, executor, report);
+        var reads = new ObservationChecker(recording.listObservations(), executor, report);
+        var order = new OrderVerifier(client, 0, executor, report.getViolations(Promise.SERIAL_ORDER), record -> {
+            results.acceptRecord(record);
+            reads.acceptRecord(record);
+        });
+        try {
+            long endPosition = callWithRetries(() -> HexmoorClient.await(client.readPosition()));
+            report.addChecks(Promise.SERIAL_ORDER, callWithRetries(() -> {
+                order.verifyThrough(endPosition, diagnostics);
+                return endPosition;
+            }));
+        } catch (HexmoorException | IllegalStateException e) {
+            report.addViolation(Promise.SERIAL_ORDER, "the published order cannot be read: " + e.getMessage());
+            return;
+        }
+        results.finish();
+        reads.finish();
+        workload.forEachOpening(opening -> {
+            if (executor.getLedger(opening.ledger).findAccount(opening.account) == null) {
+                report.addViolation(
+                        Promise.ACKNOWLEDGED,
+                        "account " + opening.account + " of ledger " + opening.ledger + " is lost");
+            }
+        });
+        try {
+            checkReplicas();
+        } catch (HexmoorException e) {
+            report.addViolation(Promise.REPLICAS_AGREE, "the replicas cannot be read: " + e.getMessage());
+        }
+    }
+
+    /** Repeats the comparison until every replica answers. A difference in any attempt is a violation. */
+    private void checkReplicas() {
+        long deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
+        while (true) {
+            Mismatches mismatches = new Mismatches();
+            List<ReplicaCheck> checks = callWithRetries(
+                    () -> new ReplicaVerifier(client, executor, mismatches).verifyReplicas(diagnostics));
+            mismatches.getDescriptions().stream()
+                    .filter(description -> !description.startsWith("no replica of "))
+                    .forEach(description -> report.addViolation(Promise.REPLICAS_AGREE, description));
+            List<ReplicaCheck> silent =
+                    checks.stream().filter(check -> check.failure() != null).toList();
+            if (silent.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+                report.addChecks(Promise.REPLICAS_AGREE, checks.size() - silent.size());
+                silent.forEach(check -> report.addViolation(Promise.RECOVERY, "no answer from " + check));
+                return;
+            }
+            pauseForRetry(silent.size() + " replicas do not answer, among them " + silent.getFirst());
+        }
+    }
+
+    private <T> T callWithRetries(Supplier<T> call) {
+        long deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
+        while (true) {
+            long startPosition = executor.getLastPosition();
+            try {
+                return call.get();
+            } catch (HexmoorException e) {
+                if (executor.getLastPosition() > startPosition) {
+                    deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
+                }
+                if (!e.getCode().isRetryable() || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                pauseForRetry(e.getCode() + ": " + e.getMessage());
+            }
+        }
+    }
+
+    private void pauseForRetry(String reason) {
+        diagnostics.println("waiting for the cluster: " + reason);
+        diagnostics.flush();
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+}

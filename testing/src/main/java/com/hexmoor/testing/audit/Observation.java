@@ -1,0 +1,22 @@
+package com.hexmoor.testing.audit;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+
+/**
+ * One answered read.
+ *
+ * @param seenPosition the highest position that any client had seen when the request was sent
+ * @param isWitness whether the request names exactly the accounts of a witness group
+ */
+record Observation(long seenPosition, Request request, Reply reply, boolean isWitness) {
+    /** Returns the position that the reply reflects, or 0 for a failure. */
+    long getPosition() {
+        return switch (reply) {
+            case Reply.Balances balances -> balances.position();
+            case Reply.Totals totals -> totals.position();
+            case Reply.Records records -> records.position();
+            default -> 0;
+        };
+    }
+}

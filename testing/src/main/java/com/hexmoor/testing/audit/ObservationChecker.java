@@ -1,0 +1,163 @@
+package com.hexmoor.testing.audit;
+
+import com.hexmoor.cli.verify.Fingerprints;
+import com.hexmoor.cli.verify.LogRecord;
+import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.cli.verify.SerialLedger;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** Checks the recorded reads against a serial replay: pass it every record after its execution, then call finish. */
+final class ObservationChecker {
+    /** A comparison that must run when the replay is at position. */
+    private record PendingCheck(long position, Promise promise, Consumer<LogRecord> compare) {}
+
+    private final SerialExecutor executor;
+    private final AuditReport report;
+    private final PriorityQueue<PendingCheck> pending =
+            new PriorityQueue<>(Comparator.comparingLong(PendingCheck::position));
+
+    ObservationChecker(List<Observation> observations, SerialExecutor executor, AuditReport report) {
+        this.executor = executor;
+        this.report = report;
+        observations.forEach(this::addObservation);
+    }
+
+    void acceptRecord(LogRecord record) {
+        while (!pending.isEmpty() && pending.element().position() <= record.position) {
+            pending.remove().compare().accept(record);
+        }
+    }
+
+    void finish() {
+        for (PendingCheck check : pending) {
+            report.addViolation(
+                    check.promise(), "a read saw position " + check.position() + ", which is not published");
+        }
+    }
+
+    private void addObservation(Observation read) {
+        long position = read.getPosition();
+        switch (read.reply()) {
+            case Reply.Balances balances -> {
+                var request = (Request.ReadBalances) read.request();
+                checkFreshness(read, request.minPosition());
+                if (read.isWitness()) {
+                    checkWitnesses(balances);
+                }
+                pending.add(new PendingCheck(position, Promise.PREFIX_READS, _ -> compareBalances(request, balances)));
+            }
+            case Reply.Totals totals -> {
+                checkFreshness(read, Request.LATEST);
+                pending.add(new PendingCheck(position, Promise.CONSERVED_TOTALS, _ -> compareTotals(totals)));
+            }
+            case Reply.Records records -> addRecords(read, records.page());
+            default ->
+                report.addViolation(Promise.STABLE_RECORDS, "an acknowledged id is not found: " + read.request());
+        }
+    }
+
+    private void checkFreshness(Observation read, long minPosition) {
+        Promise promise = minPosition == Request.LATEST ? Promise.LINEARIZABLE_READS : Promise.MONOTONIC_READS;
+        long requiredPosition = minPosition == Request.LATEST ? read.seenPosition() : minPosition;
+        report.addChecks(promise, 1);
+        if (read.getPosition() < requiredPosition) {
+            report.addViolation(
+                    promise, "a read has position " + read.getPosition() + " after position " + requiredPosition);
+        }
+    }
+
+    /** Needs neither the published order nor the serial executor. */
+    private void checkWitnesses(Reply.Balances balances) {
+        report.addChecks(Promise.ALL_LEGS_OR_NONE, 1);
+        boolean arePairsBalanced = true;
+        long secondAccountsChange = 0;
+        for (int index = 0; index < balances.accounts().size(); index += 2) {
+            long first = balances.accounts().get(index).balance() - AuditWorkload.WITNESS_OPENING_BALANCE;
+            long second = balances.accounts().get(index + 1).balance() - AuditWorkload.WITNESS_OPENING_BALANCE;
+            arePairsBalanced &= first + second == 0;
+            secondAccountsChange += second;
+        }
+        if (!arePairsBalanced || secondAccountsChange != 0) {
+            report.addViolation(Promise.ALL_LEGS_OR_NONE, "a witness group reads " + balances);
+        }
+    }
+
+    private void compareBalances(Request.ReadBalances request, Reply.Balances balances) {
+        report.addChecks(Promise.PREFIX_READS, request.accounts().size());
+        for (int index = 0; index < request.accounts().size(); index++) {
+            Request.AccountKey key = request.accounts().get(index);
+            Reply.Account actual = balances.accounts().get(index);
+            SerialLedger.Account expected = executor.getLedger(key.ledger()).findAccount(key.account());
+            boolean isEqual = expected == null
+                    ? actual.state() == Reply.STATE_NOT_FOUND
+                    : expected.equals(
+                            new SerialLedger.Account(actual.balance(), actual.overdraftLimit(), actual.state()));
+            if (!isEqual) {
+                report.addViolation(
+                        Promise.PREFIX_READS,
+                        key + " at position " + balances.position() + " reads " + actual + ", expected " + expected);
+            }
+        }
+    }
+
+    private void compareTotals(Reply.Totals totals) {
+        for (Reply.LedgerTotal actual : totals.ledgers()) {
+            report.addChecks(Promise.CONSERVED_TOTALS, 1);
+            SerialLedger ledger = executor.getLedger(actual.ledger());
+            var expected = new Reply.LedgerTotal(
+                    actual.ledger(), ledger.getAccountCount(), ledger.getIssued(), ledger.getIssued());
+            if (!actual.equals(expected)) {
+                report.addViolation(
+                        Promise.CONSERVED_TOTALS,
+                        "position " + totals.position() + " reads " + actual + ", expected " + expected);
+            }
+        }
+    }
+
+    private void addRecords(Observation read, RecordPage page) {
+        boolean mustHaveRecord =
+                !(read.request() instanceof Request.ReadLog log) || log.fromPosition() <= read.seenPosition();
+        if (mustHaveRecord && page.getRecordCount() == 0) {
+            report.addViolation(Promise.STABLE_RECORDS, "an empty page answers " + read.request());
+        }
+        Operation operation = new Operation();
+        int index = 0;
+        for (RecordPage.Cursor cursor = page.openCursor(); cursor.readNext(); index++) {
+            cursor.decodeOperation(operation);
+            long position = cursor.getPosition();
+            boolean isRequested = switch (read.request()) {
+                case Request.LookupTransfer lookup ->
+                    lookup.idHigh() == operation.idHigh
+                            && lookup.idLow() == operation.idLow
+                            && !Outcome.isDuplicate(cursor.getOutcome());
+                case Request.ReadLog log -> position == log.fromPosition() + index;
+                default -> false;
+            };
+            long hash =
+                    hashRecord(operation, cursor.getOutcome(), cursor.getTimeMillis(), cursor.getOriginalPosition());
+            pending.add(new PendingCheck(position, Promise.STABLE_RECORDS, record -> {
+                report.addChecks(Promise.STABLE_RECORDS, 1);
+                if (!isRequested
+                        || hash
+                                != hashRecord(
+                                        record.operation, record.outcome, record.timeMillis, record.originalPosition)) {
+                    report.addViolation(
+                            Promise.STABLE_RECORDS, read.request() + " got a wrong record at position " + position);
+                }
+            }));
+        }
+    }
+
+    private static long hashRecord(Operation operation, int outcome, long timeMillis, long originalPosition) {
+        long hash = Fingerprints.appendValue(Fingerprints.hashContent(operation), outcome);
+        return Fingerprints.appendValue(Fingerprints.appendValue(hash, timeMillis), originalPosition);
+    }
+}

@@ -1,0 +1,35 @@
+package com.hexmoor.testing.audit;
+
+/** What an audit checks; docs/guarantees.md states each in full. */
+public enum Promise {
+    ACKNOWLEDGED("acknowledged results are in the published order, unchanged", "results"),
+    REFUSED("refused operations are never sequenced", "operations"),
+    AT_MOST_ONCE("retried and unknown operations take effect at most once", "operations"),
+    SERIAL_ORDER("the published order equals serial execution", "positions"),
+    REAL_TIME_ORDER("an operation follows all that was seen before it was sent", "operations"),
+    CONNECTION_ORDER("one connection's operations are sequenced in the order sent", "results"),
+    ALL_LEGS_OR_NONE("no read sees part of a multi-ledger transfer", "reads"),
+    CONSERVED_TOTALS("each ledger's total equals its issued amount", "totals"),
+    PREFIX_READS("a read equals serial execution through its position", "accounts"),
+    LINEARIZABLE_READS("a default read reflects all that was seen before it", "reads"),
+    MONOTONIC_READS("a read with min_position never goes backwards", "reads"),
+    STABLE_RECORDS("lookups and log pages equal the final published order", "records"),
+    REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
+    RECOVERY("after the faults, every retry gets a final result", "retries");
+
+    private final String statement;
+    private final String unit;
+
+    Promise(String statement, String unit) {
+        this.statement = statement;
+        this.unit = unit;
+    }
+
+    String getStatement() {
+        return statement;
+    }
+
+    String getUnit() {
+        return unit;
+    }
+}

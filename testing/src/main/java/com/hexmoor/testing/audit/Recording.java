@@ -1,0 +1,144 @@
+package com.hexmoor.testing.audit;
+
+import com.hexmoor.client.ResultListener;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.ResultCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What every client sent and got back, in 16 bytes a submission. Submissions are numbered in the order sent. Real-time
+ * order needs no clock: each call records the highest position that any client had seen before it. Thread-safe.
+ */
+final class Recording implements ResultListener {
+    /** The connection of a batch that goes through the client library, which may resend it. */
+    static final int LIBRARY_CONNECTION = -1;
+
+    /** Results that are not final; a final result is positive. */
+    static final long UNKNOWN = 0;
+
+    static final long REFUSED = -1;
+
+    private static final int OUTCOME_BITS = 16;
+
+    /** Submissions that were sent together; endSubmission is exclusive. */
+    record Batch(int firstSubmission, int endSubmission, int connection, long seenPosition) {}
+
+    private final LongPages keysAndTimes = new LongPages();
+    private final LongPages results = new LongPages();
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<Observation> observations = new ArrayList<>();
+    private final long[] countsByCode = new long[ResultCode.values().length];
+    private int submissionCount;
+    private long seenPosition;
+    private long acknowledgedCount;
+    private long duplicateCount;
+    private long lastAcknowledgementNanos;
+    private long longestGapNanos;
+
+    static long getPosition(long result) {
+        return result >>> OUTCOME_BITS;
+    }
+
+    static int getOutcome(long result) {
+        return (char) result;
+    }
+
+    /** Records a batch just before it is sent, and returns the number of its first submission. */
+    synchronized int addBatch(int[] keys, int connection) {
+        int firstSubmission = submissionCount;
+        for (int key : keys) {
+            keysAndTimes.set(submissionCount++, (long) key << Integer.SIZE);
+        }
+        batches.add(new Batch(firstSubmission, submissionCount, connection, seenPosition));
+        return firstSubmission;
+    }
+
+    @Override
+    public synchronized void onOutcome(long submission, int outcome, long position, long timeMillis) {
+        results.set(submission, position << OUTCOME_BITS | outcome);
+        keysAndTimes.set(submission, keysAndTimes.get(submission) | Integer.toUnsignedLong((int) timeMillis));
+        seenPosition = Math.max(seenPosition, position);
+        countsByCode[ResultCode.fromOutcome(outcome).ordinal()]++;
+        duplicateCount += Outcome.isDuplicate(outcome) ? 1 : 0;
+        long nowNanos = System.nanoTime();
+        if (acknowledgedCount++ > 0) {
+            longestGapNanos = Math.max(longestGapNanos, nowNanos - lastAcknowledgementNanos);
+        }
+        lastAcknowledgementNanos = nowNanos;
+    }
+
+    @Override
+    public synchronized void onFailure(long submission, ResultCode code, String message) {
+        results.set(submission, code == ResultCode.TIMEOUT ? UNKNOWN : REFUSED);
+        countsByCode[code.ordinal()]++;
+    }
+
+    synchronized void addObservation(Observation observation) {
+        observations.add(observation);
+        seenPosition = Math.max(seenPosition, observation.getPosition());
+    }
+
+    synchronized int getSubmissionCount() {
+        return submissionCount;
+    }
+
+    synchronized int getKey(int submission) {
+        return (int) (keysAndTimes.get(submission) >>> Integer.SIZE);
+    }
+
+    /** Returns the low 32 bits of a final result's time in milliseconds. */
+    synchronized int getTimeBits(int submission) {
+        return (int) keysAndTimes.get(submission);
+    }
+
+    synchronized long getResult(int submission) {
+        return results.get(submission);
+    }
+
+    synchronized long getSeenPosition() {
+        return seenPosition;
+    }
+
+    synchronized long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    synchronized long getResultCount(ResultCode code) {
+        return countsByCode[code.ordinal()];
+    }
+
+    synchronized long getUnansweredCount() {
+        return submissionCount - Arrays.stream(countsByCode).sum();
+    }
+
+    synchronized List<Batch> listBatches() {
+        return List.copyOf(batches);
+    }
+
+    synchronized List<Observation> listObservations() {
+        return List.copyOf(observations);
+    }
+
+    /** Returns the longest time without an acknowledgement since the last call; an open gap counts so far. */
+    synchronized long takeLongestGapNanos() {
+        long openGapNanos = acknowledgedCount == 0 ? 0 : System.nanoTime() - lastAcknowledgementNanos;
+        long gapNanos = Math.max(longestGapNanos, openGapNanos);
+        longestGapNanos = 0;
+        return gapNanos;
+    }
+
+    synchronized String describeCounts() {
+        Map<String, Long> counts = new TreeMap<>();
+        for (ResultCode code : ResultCode.values()) {
+            if (getResultCount(code) > 0) {
+                counts.put(code.toString(), getResultCount(code));
+            }
+        }
+        return "submissions=" + submissionCount + ", duplicates=" + duplicateCount + ", unanswered="
+                + getUnansweredCount() + ", answered reads=" + observations.size() + ", results=" + counts;
+    }
+}

@@ -1,0 +1,113 @@
+package com.hexmoor.testing.audit;
+
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.client.ClientOptions;
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.client.OperationBatch;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.SubmitFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * Sends and records batches. Each gateway has a direct connection and a library client that prefers it, and each batch
+ * takes a random one of these, so a retry usually reaches another gateway. Not thread-safe.
+ */
+final class Submitter implements AutoCloseable {
+    private static final double RETRY_SHARE = 0.01;
+    private static final double CONFLICT_SHARE = 0.003;
+    /** Large enough that a call never blocks the load. */
+    private static final long MAX_PENDING_BYTES = 1L << 30;
+
+    private final ClientConfig config;
+    private final AuditWorkload workload;
+    private final Recording recording;
+    private final SSLSocketFactory tls;
+    private final int timeoutMillis;
+    private final List<HexmoorClient> libraryClients = new ArrayList<>();
+    private final List<DirectConnection> connections = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom();
+    private final Operation operation = new Operation();
+    private final OperationBatch batch = new OperationBatch();
+    private final ByteWriter frame = new ByteWriter();
+    private int nextKey;
+    private int connectionCount;
+
+    Submitter(ClientConfig config, ClientOptions options, AuditWorkload workload, Recording recording) {
+        this.config = config;
+        this.workload = workload;
+        this.recording = recording;
+        tls = DirectConnection.createSocketFactory(config);
+        timeoutMillis = (int) options.timeout().toMillis();
+        for (int gateway = 0; gateway < config.endpoints().size(); gateway++) {
+            ClientOptions connectOptions = options.withTimeout(Audit.CONNECT_TIMEOUT)
+                    .withPreferredGateway(gateway)
+                    .withRetryRefusals(gateway % 2 == 1)
+                    .withMaxPendingBytes(MAX_PENDING_BYTES);
+            libraryClients.add(HexmoorClient.connect(config, connectOptions).withTimeout(options.timeout()));
+            connections.add(openConnection(gateway));
+        }
+    }
+
+    /** Sends count operations: mostly new ones, some retries, and some that reuse an id with other content. */
+    void submitMix(int count) {
+        int[] keys = new int[count];
+        int sentCount = recording.getSubmissionCount();
+        for (int index = 0; index < count; index++) {
+            double kind = random.nextDouble();
+            if (sentCount > 0 && kind < RETRY_SHARE + CONFLICT_SHARE) {
+                // A log-uniform age reaches both operations in flight and the oldest ones.
+                int age = (int) Math.pow(sentCount, random.nextDouble());
+                keys[index] = recording.getKey(sentCount - age) ^ (kind < RETRY_SHARE ? 0 : 1);
+            } else {
+                keys[index] = nextKey;
+                nextKey = Math.addExact(nextKey, 2);
+            }
+        }
+        int gateway = random.nextInt(connections.size());
+        if (connections.get(gateway).hasEnded()) {
+            connections.set(gateway, openConnection(gateway));
+        }
+        if (random.nextBoolean() && connections.get(gateway).canSend()) {
+            submitDirectly(keys, connections.get(gateway));
+        } else {
+            submitThroughLibrary(keys);
+        }
+    }
+
+    /** Returns the number of the first submission. */
+    int submitThroughLibrary(int[] keys) {
+        int firstSubmission = recording.addBatch(keys, Recording.LIBRARY_CONNECTION);
+        batch.clear();
+        for (int index = 0; index < keys.length; index++) {
+            workload.fillOperation(keys[index], operation);
+            batch.add(operation, (long) firstSubmission + index);
+        }
+        libraryClients.get(random.nextInt(libraryClients.size())).submitBatch(batch, recording);
+        return firstSubmission;
+    }
+
+    /** No result is recorded after this returns. */
+    @Override
+    public void close() {
+        connections.forEach(DirectConnection::close);
+        libraryClients.forEach(HexmoorClient::close);
+    }
+
+    private void submitDirectly(int[] keys, DirectConnection connection) {
+        SubmitFrame.writeHeader(frame.clear(), recording.addBatch(keys, connection.getNumber()), timeoutMillis);
+        for (int key : keys) {
+            workload.fillOperation(key, operation);
+            SubmitFrame.writeOperation(frame, operation);
+        }
+        connection.sendFrame(frame);
+    }
+
+    private DirectConnection openConnection(int gateway) {
+        return new DirectConnection(
+                connectionCount++, config, config.endpoints().get(gateway), tls, recording);
+    }
+}
