@@ -98,19 +98,23 @@ final class CapacityScenarios {
     private String measureRounds(Workload workload) {
         DelayProxy proxy = Objects.requireNonNull(context.getCluster().proxy, "--round-trip-ms must be positive");
         try (HexmoorClient client = context.getCluster().connectClient()) {
+            double batchMillis = timeBatch(client, workload);
+            // Long round trips resolve few rounds from the noise, and short ones shorten a run of many.
+            double stepMillis = batchMillis < 150 ? 30 : 5;
+            proxy.setRoundTripMillis(stepMillis);
             double fastMillis = timeBatch(client, workload);
-            // A larger step resolves few rounds from the noise, and a smaller one shortens a run of many.
-            double addedMillis = fastMillis < 300 ? 30 : 5;
-            proxy.setRoundTripMillis(context.getRoundTripMillis() + addedMillis);
+            proxy.setRoundTripMillis(2 * stepMillis);
             double slowMillis = timeBatch(client, workload);
             proxy.setRoundTripMillis(context.getRoundTripMillis());
             return String.format(
                     Locale.ROOT,
-                    "batch %.0f ms, %.0f at +%.0f ms: %.1f rounds",
+                    "batch %.0f ms; %.0f and %.0f ms at round trips of %.0f and %.0f: %.1f rounds",
+                    batchMillis,
                     fastMillis,
                     slowMillis,
-                    addedMillis,
-                    (slowMillis - fastMillis) / addedMillis - SEQUENCING_ROUND_TRIPS);
+                    stepMillis,
+                    2 * stepMillis,
+                    (slowMillis - fastMillis) / stepMillis - SEQUENCING_ROUND_TRIPS);
         }
     }
 
