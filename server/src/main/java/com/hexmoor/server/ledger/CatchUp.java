@@ -44,7 +44,7 @@ final class CatchUp {
     }
 
     static int getReplyBytes(NodeRuntime runtime) {
-        return runtime.getCluster().settings().getInt("history_fetch_bytes", 1 << 20);
+        return runtime.getCluster().settings().getInt("history_fetch_bytes", 4 << 20);
     }
 
     /** Returns why the last attempts failed, if an operator should know. */

@@ -24,6 +24,9 @@ final class Inbox {
     /** Keeps a long run of empty items from growing without bound. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
 
+    /** A reply is executed in pieces of about this size, so that it does not hold up the node's other replicas. */
+    private static final int HISTORY_ITEM_BYTES = 256 << 10;
+
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private LogCursor cursor = LogCursor.START;
     private long byteCount;
@@ -67,7 +70,11 @@ final class Inbox {
             return false;
         }
         cursor = mark.getCursor();
-        add(new HistoryItem(records.getArray(), records.getOffset(), records.getRemaining()));
+        while (records.hasRemaining()) {
+            int byteCount = HistoryRecord.measureThroughMark(
+                    records.getArray(), records.getOffset(), Math.min(HISTORY_ITEM_BYTES, records.getRemaining()));
+            add(new HistoryItem(records.getArray(), records.skip(byteCount), byteCount));
+        }
         return true;
     }
 

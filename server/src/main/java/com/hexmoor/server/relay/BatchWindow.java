@@ -40,20 +40,27 @@ final class BatchWindow {
         return batches.isEmpty() ? head.position() : batches.firstKey();
     }
 
-    /** Adds batch, whose encoding is byteCount bytes at offset, and returns the ring offset of its copy. */
-    long add(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
+    /** Takes space for a batch's encoding from the oldest batches, and returns its ring offset. */
+    long reserve(int byteCount, long nowNanos) {
         int spaceToEnd = ring.length - (int) (nextRingOffset % ring.length);
         long ringOffset = nextRingOffset + (byteCount > spaceToEnd ? spaceToEnd : 0);
         nextRingOffset = ringOffset + byteCount;
-        batches.put(batch.start().position(), new Retained(ringOffset, byteCount, nowNanos));
-        while (!batches.isEmpty() && isExpired(batches.firstEntry().getValue(), nowNanos)) {
-            batches.pollFirstEntry();
-        }
+        firstIntactOffset = byteCount > ring.length ? nextRingOffset : firstIntactOffset;
+        removeExpired(nowNanos);
+        return ringOffset;
+    }
+
+    /** Fills reserved space. Any thread may call this, in the order of the reservations. */
+    void copyBytes(long ringOffset, byte[] bytes, int offset, int byteCount) {
         if (byteCount <= ring.length) {
             System.arraycopy(bytes, offset, ring, (int) (ringOffset % ring.length), byteCount);
-        } else {
-            firstIntactOffset = nextRingOffset;
         }
+    }
+
+    /** Makes batch, whose bytes have been copied, the head. */
+    void add(Batch batch, long ringOffset, int byteCount, long nowNanos) {
+        batches.put(batch.start().position(), new Retained(ringOffset, byteCount, nowNanos));
+        removeExpired(nowNanos);
         head = batch.end();
         if (nowNanos >= nextSampleNanos) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
@@ -62,7 +69,6 @@ final class BatchWindow {
                 receivedNanosByStart.pollFirstEntry();
             }
         }
-        return ringOffset;
     }
 
     /** Points reader at the bytes from ringOffset on, and returns false if they have been overwritten. */
@@ -94,6 +100,12 @@ final class BatchWindow {
         }
         var sample = receivedNanosByStart.floorEntry(position);
         return nowNanos - (sample == null ? receivedNanosByStart.firstEntry() : sample).getValue();
+    }
+
+    private void removeExpired(long nowNanos) {
+        while (!batches.isEmpty() && isExpired(batches.firstEntry().getValue(), nowNanos)) {
+            batches.pollFirstEntry();
+        }
     }
 
     private boolean isExpired(Retained retained, long nowNanos) {

@@ -14,9 +14,9 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ResultStream;
-import com.hexmoor.server.wire.Slice;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     }
 
     /** Adding ringBase to an offset in the batch's array gives its ring offset in the window. */
-    void sliceBatch(Batch batch, long ringBase) {
+    void addBatch(Batch batch, SlicedBatch sliced, long ringBase) {
         floorPosition = Math.max(floorPosition, batch.end().position() - states.length);
         long position = batch.start().position();
         for (Batch.Chunk chunk : batch.chunks()) {
@@ -83,16 +83,16 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
                 gatewaySlots[index] = slot;
             }
         }
-        long timeMillis = batch.timeMillis();
-        Slice.visitRecords(batch, participants, (recordPosition, bytes, offset, length, participantCount) -> {
-            for (int index = 0; index < participantCount; index++) {
-                feeds.addRecord(participants[index], recordPosition, timeMillis, bytes, offset, length);
+        feeds.addBatch(sliced, batch.timeMillis());
+        LongArrayList operations = sliced.multiLedgerOperations;
+        for (int index = 0; index < operations.size(); index += 3) {
+            position = operations.getLong(index);
+            if (position > floorPosition) {
+                int merge =
+                        merges.start(position, ringBase + operations.getLong(index + 1), operations.getLong(index + 2));
+                states[(int) position & mask] = IN_GRAPH - 1 - merge;
             }
-            if (participantCount > 1 && recordPosition > floorPosition) {
-                int merge = merges.start(recordPosition, ringBase + offset, participants, participantCount);
-                states[(int) recordPosition & mask] = IN_GRAPH - 1 - merge;
-            }
-        });
+        }
     }
 
     /** Returns the outcome at a position that the relay has sliced, or UNDECIDED if it is not known. */

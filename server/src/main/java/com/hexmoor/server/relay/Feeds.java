@@ -52,11 +52,14 @@ final class Feeds {
                 .toArray(ReplicaPeer[]::new);
     }
 
-    /** Adds a record of the newest batch to the slices of ledger. */
-    void addRecord(int ledger, long position, long timeMillis, byte[] bytes, int offset, int length) {
-        for (ReplicaPeer replica : byLedger[ledger]) {
-            if (replica.backfillCursor == null) {
-                requireNonNull(replica.slice).addRecord(position, timeMillis, bytes, offset, length);
+    /** Adds the newest batch to the slices of the replicas that are at the head. */
+    void addBatch(SlicedBatch sliced, long timeMillis) {
+        for (int index = 0; index < sliced.ledgers.size(); index++) {
+            int ledger = sliced.ledgers.getInt(index);
+            for (ReplicaPeer replica : byLedger[ledger]) {
+                if (replica.backfillCursor == null) {
+                    sliced.copyRun(ledger, timeMillis, requireNonNull(replica.slice));
+                }
             }
         }
     }

@@ -28,10 +28,12 @@ final class LogSubscription {
     private long retryNanos;
     private long liveUntilNanos;
 
-    /** A second subscription, to the home sequencer, that replaces the first if it answers. */
+    /** A second subscription, to the home sequencer, that replaces the first if it is not behind. */
     private @Nullable Link probe;
 
+    private long probePosition;
     private long nextProbeNanos;
+    private long nextLeaveNanos;
 
     LogSubscription(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -46,8 +48,10 @@ final class LogSubscription {
     }
 
     /** Records a message on from, and returns whether its batches are to be used. */
-    boolean onHeard(Link from, long nowNanos) {
-        if (from.equals(probe)) {
+    boolean onHeard(Link from, long committedPosition, long nowNanos) {
+        if (from.equals(probe) && committedPosition < probePosition) {
+            closeProbe();
+        } else if (from.equals(probe)) {
             closeLink();
             link = probe;
             probe = null;
@@ -59,6 +63,14 @@ final class LogSubscription {
         timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
         liveUntilNanos = timeoutNanos;
         return true;
+    }
+
+    /** Moves to the next sequencer, unless the last such move was too recent to have taken effect. */
+    void leaveSlowSequencer(long nowNanos) {
+        if (isLive(nowNanos) && nowNanos >= nextLeaveNanos) {
+            nextLeaveNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+            closeLink();
+        }
     }
 
     /** Ends the subscription; the next one starts with the home sequencer. */
@@ -85,6 +97,7 @@ final class LogSubscription {
         } else if (sequencerIndex != 0 && nowNanos >= nextProbeNanos) {
             closeProbe();
             probe = subscribe(0, afterPosition);
+            probePosition = afterPosition;
             nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
         }
         return timeoutNanos;

@@ -16,7 +16,7 @@ final class PeerRelays {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_HELD_MESSAGES = 4096;
 
-    private record Shared(long position, ByteReader outcomes) {}
+    private record Shared(long position, ByteReader outcomes, long receivedNanos) {}
 
     private final PeerLinks links;
     private final List<NodeConfig> peers;
@@ -30,11 +30,17 @@ final class PeerRelays {
                 .toList();
     }
 
-    void onSharedOutcomes(ByteReader body) {
+    void onSharedOutcomes(ByteReader body, long nowNanos) {
         if (held.size() == MAX_HELD_MESSAGES) {
             held.remove();
         }
-        held.add(new Shared(body.readVarint(), body));
+        held.add(new Shared(body.readVarint(), body, nowNanos));
+    }
+
+    /** Returns for how long another relay has been known to be past position. */
+    long getLeadNanos(long position, long nowNanos) {
+        Shared oldest = held.peek();
+        return oldest != null && oldest.position > position ? nowNanos - oldest.receivedNanos : 0;
     }
 
     /** Applies the outcomes of the positions that this relay has sliced. */

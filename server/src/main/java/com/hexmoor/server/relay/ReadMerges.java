@@ -28,20 +28,24 @@ final class ReadMerges {
         entries = new long[Math.max(1, capacity) * ENTRY_LONGS];
     }
 
-    /** Starts the merge of an operation, reusing the oldest entry, and returns its handle. */
-    int start(long position, long ringOffset, int[] ledgers, int ledgerCount) {
-        int merge = nextMerge;
-        nextMerge = merge + ENTRY_LONGS == entries.length ? 0 : merge + ENTRY_LONGS;
+    /** Returns the ledgers in one long, or 0 if they do not fit. */
+    static long packLedgers(int[] ledgers, int ledgerCount) {
         long packedLedgers = (long) ledgerCount << COUNT_SHIFT;
         int ledgerBits = 0;
         for (int index = 0; index < ledgerCount; index++) {
             packedLedgers |= (long) ledgers[index] << (index * LEDGER_BITS);
             ledgerBits |= ledgers[index];
         }
+        return ledgerCount <= MAX_PARTICIPANTS && ledgerBits >>> LEDGER_BITS == 0 ? packedLedgers : 0;
+    }
+
+    /** Starts the merge of an operation, reusing the oldest entry, and returns its handle. */
+    int start(long position, long ringOffset, long packedLedgers) {
+        int merge = nextMerge;
+        nextMerge = merge + ENTRY_LONGS == entries.length ? 0 : merge + ENTRY_LONGS;
         entries[merge + POSITION] = position;
         entries[merge + RING_OFFSET] = ringOffset;
-        entries[merge + LEDGERS] =
-                ledgerCount <= MAX_PARTICIPANTS && ledgerBits >>> LEDGER_BITS == 0 ? packedLedgers : 0;
+        entries[merge + LEDGERS] = packedLedgers;
         entries[merge + READS] = MAX_READ << 8;
         return merge;
     }

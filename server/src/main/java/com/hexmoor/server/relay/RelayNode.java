@@ -2,6 +2,7 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -24,18 +25,21 @@ public final class RelayNode implements Node {
     private static final long MIN_PROGRESS_INTERVAL_NANOS = 10_000_000;
     private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_PEER_LEAD_NANOS = 60_000_000;
     private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
     private final NodeRuntime runtime;
     private final LogSubscription log;
     private final Gateways gateways;
     private final PeerRelays peerRelays;
+    private final BackgroundQueue slicer;
     private final long messageIntervalNanos;
     private Zone zone;
 
     /** Whether zone follows the log; until the first batch arrives, it is a placeholder at the log's start. */
     private boolean following;
 
+    private long lastPosition;
     private long lastBatchNanos;
     private long lastTickNanos;
     private long tickNanos = MIN_TICK_NANOS;
@@ -49,9 +53,10 @@ public final class RelayNode implements Node {
         this.runtime = runtime;
         log = new LogSubscription(runtime);
         gateways = new Gateways(runtime.getCluster().nodes().size());
+        slicer = runtime.createBackgroundQueue("slicer");
         peerRelays = new PeerRelays(runtime);
         messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_us", 100) * 1000;
-        zone = new Zone(runtime, gateways, LogCursor.START);
+        zone = new Zone(runtime, gateways, slicer, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric("hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> tickCount);
         runtime.registerMetric(
@@ -68,8 +73,9 @@ public final class RelayNode implements Node {
         int type = message.readByte();
         switch (type) {
             case MessageType.BATCHES -> {
-                if (log.onHeard(link, nowNanos)) {
-                    onBatches(message, nowNanos);
+                long committedPosition = message.readVarint();
+                if (log.onHeard(link, committedPosition, nowNanos)) {
+                    onBatches(committedPosition, message, nowNanos);
                 }
             }
             case MessageType.BATCHES_UNAVAILABLE -> {
@@ -78,7 +84,7 @@ public final class RelayNode implements Node {
                 }
             }
             case MessageType.PUBLICATION -> zone.onPublication(link, message, nowNanos);
-            case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message);
+            case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message, nowNanos);
             case MessageType.SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
             case MessageType.READ_BALANCES -> {
                 GatewayPeer gateway = gateways.findByLink(link);
@@ -99,7 +105,14 @@ public final class RelayNode implements Node {
 
     @Override
     public long doWork(long nowNanos) {
-        long deadline = log.doWork(following ? getPosition() : LogSubscription.NEWEST, nowNanos);
+        if (getPosition() != lastPosition) {
+            lastPosition = getPosition();
+            lastBatchNanos = nowNanos;
+        }
+        if (peerRelays.getLeadNanos(zone.getReceivedCursor().position(), nowNanos) > MAX_PEER_LEAD_NANOS) {
+            log.leaveSlowSequencer(nowNanos);
+        }
+        long deadline = log.doWork(following ? zone.getReceivedCursor().position() : LogSubscription.NEWEST, nowNanos);
         if (following && zone.advance()) {
             deadline = nowNanos;
         }
@@ -123,26 +136,24 @@ public final class RelayNode implements Node {
         return following && log.isLive(nowNanos);
     }
 
-    private void onBatches(ByteReader message, long nowNanos) {
-        long committedPosition = message.readVarint();
+    private void onBatches(long committedPosition, ByteReader message, long nowNanos) {
         while (message.hasRemaining()) {
             int offset = message.getOffset();
             Batch batch = Batch.decode(message);
             if (!following) {
                 following = true;
-                if (!batch.start().equals(zone.window.getHead())) {
+                if (!batch.start().equals(zone.getReceivedCursor())) {
                     zone.close();
-                    zone = new Zone(runtime, gateways, batch.start());
+                    zone = new Zone(runtime, gateways, slicer, batch.start());
                 }
             }
             // A new subscription may overlap the one that it replaces.
-            if (batch.end().position() > getPosition()) {
-                if (!batch.start().equals(zone.window.getHead())) {
+            if (batch.end().position() > zone.getReceivedCursor().position()) {
+                if (!batch.start().equals(zone.getReceivedCursor())) {
                     skipToNewest("a batch does not continue the relay's position");
                     return;
                 }
                 zone.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
-                lastBatchNanos = nowNanos;
             }
         }
         if (following && committedPosition - getPosition() > Math.max(Zone.getWindowPositions(runtime), 1 << 16)) {

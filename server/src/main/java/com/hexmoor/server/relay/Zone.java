@@ -3,6 +3,7 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
@@ -23,6 +24,7 @@ final class Zone {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private static final long MAX_HELD_BYTES = 16 << 20;
+    private static final int MAX_SPARE_BATCHES = 32;
 
     final BatchWindow window;
     final Evaluator evaluator;
@@ -35,11 +37,17 @@ final class Zone {
     private final List<ReplicaPeer> holding = new ArrayList<>();
     private final ByteWriter message = new ByteWriter();
     private final long heartbeatIntervalNanos;
+    private final BackgroundQueue slicer;
+    private final List<SlicedBatch> spareBatches = new ArrayList<>();
+    private LogCursor receivedCursor;
+    private boolean closed;
 
-    Zone(NodeRuntime runtime, Gateways gateways, LogCursor start) {
+    Zone(NodeRuntime runtime, Gateways gateways, BackgroundQueue slicer, LogCursor start) {
+        this.slicer = slicer;
+        receivedCursor = start;
         cluster = runtime.getCluster();
         int windowPositions = getWindowPositions(runtime);
-        window = new BatchWindow(start, (int) Math.min(runtime.getMemoryBytes() / 16, windowPositions * 16L));
+        window = new BatchWindow(start, (int) Math.min(runtime.getMemoryBytes() / 16, windowPositions * 32L));
         feeds = new Feeds(cluster.ledgers().size());
         boolean evaluates =
                 !cluster.settings().getString("relay_evaluation", "on").equals("off");
@@ -57,8 +65,30 @@ final class Zone {
                 runtime.getCluster().settings().getInt("relay_window_positions", (int) defaultPositions));
     }
 
+    /** Returns the end of the batches added so far, which the window's head reaches a moment later. */
+    LogCursor getReceivedCursor() {
+        return receivedCursor;
+    }
+
+    /** Adds the batch that starts at the received cursor, and whose encoding is byteCount bytes at offset. */
     void addBatch(Batch batch, byte[] bytes, int offset, int byteCount, long nowNanos) {
-        evaluator.sliceBatch(batch, window.add(batch, bytes, offset, byteCount, nowNanos) - offset);
+        receivedCursor = batch.end();
+        long ringOffset = window.reserve(byteCount, nowNanos);
+        SlicedBatch sliced = spareBatches.isEmpty() ? new SlicedBatch(monitors.size()) : spareBatches.removeLast();
+        slicer.execute(
+                () -> {
+                    window.copyBytes(ringOffset, bytes, offset, byteCount);
+                    sliced.split(batch);
+                },
+                () -> {
+                    if (!closed) {
+                        evaluator.addBatch(batch, sliced, ringOffset - offset);
+                        window.add(batch, ringOffset, byteCount, nowNanos);
+                    }
+                    if (spareBatches.size() < MAX_SPARE_BATCHES) {
+                        spareBatches.add(sliced);
+                    }
+                });
     }
 
     void onPublication(Link link, ByteReader in, long nowNanos) {
@@ -103,6 +133,7 @@ final class Zone {
     }
 
     void close() {
+        closed = true;
         nodes.keySet().forEach(Link::close);
     }
 

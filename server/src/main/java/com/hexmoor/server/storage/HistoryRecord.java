@@ -59,6 +59,17 @@ public final class HistoryRecord {
         return new LogCursor(position, auxiliary);
     }
 
+    /** Returns the size of the records at offset through the first mark that makes it at least minBytes. */
+    public static int measureThroughMark(byte[] source, int offset, int minBytes) {
+        int end = offset;
+        boolean atMark = false;
+        while (!atMark || end - offset < minBytes) {
+            atMark = (Bytes.getUnsignedShort(source, end + LENGTH_OFFSET) & MARK_FLAG) != 0;
+            end += Math.max(HEADER_BYTES, getLength(source, end));
+        }
+        return end - offset;
+    }
+
     /** Verifies and loads the record at offset, and returns the offset of the next one. */
     public int parse(byte[] source, int offset) {
         return parse(source, offset, source.length);

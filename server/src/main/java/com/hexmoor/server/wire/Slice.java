@@ -42,12 +42,17 @@ public final class Slice {
 
     /** Adds a record, given with its length prefix. */
     public void addRecord(long position, long timeMillis, byte[] bytes, int offset, int length) {
+        addRun(position, position, timeMillis, bytes, offset, length);
+    }
+
+    /** Adds encoded items of one batch, whose first item lacks its position delta. */
+    public void addRun(long firstPosition, long endPosition, long timeMillis, byte[] bytes, int offset, int length) {
         if (timeMillis != lastTimeMillis) {
             items.writeByte(0).writeVarint(timeMillis);
             lastTimeMillis = timeMillis;
         }
-        items.writeVarint(position - lastPosition).writeBytes(bytes, offset, length);
-        lastPosition = position;
+        items.writeVarint(firstPosition - lastPosition).writeBytes(bytes, offset, length);
+        lastPosition = endPosition;
     }
 
     /** Adds the records of batch that name ledger. */

@@ -156,7 +156,11 @@ class EvaluatorTest {
         }
         var chunk = new Batch.Chunk(1, 1, count, records.getArray(), 0, records.getLength());
         var batch = new Batch(new LogCursor(head, 0), new LogCursor(head + count, 0), 0, List.of(chunk));
-        evaluator.sliceBatch(batch, window.add(batch, records.getArray(), 0, records.getLength(), 0));
+        long ringOffset = window.reserve(records.getLength(), 0);
+        window.copyBytes(ringOffset, records.getArray(), 0, records.getLength());
+        var sliced = new SlicedBatch(2);
+        sliced.split(batch);
+        evaluator.addBatch(batch, sliced, ringOffset);
         head += count;
     }
 
