@@ -48,13 +48,18 @@ public record Verification(long position, long accountCount, List<ReplicaCheck> 
                 + " did not answer (" + checks.getFirst().failure() + ")"));
         mismatches.getDescriptions().forEach(description -> out.println("MISMATCH: " + description));
         if (mismatches.getCount() == 0) {
+            int uncheckedCount = getUnreachableReplicas().size();
             out.printf(
                     Locale.ROOT,
-                    "verified: %,d operations, and %,d accounts and all totals on %d of %d replicas, equal serial replay%n",
+                    "verified: %,d operations, and %,d accounts and all totals on %d of %d replicas, equal serial replay%s%n",
                     position,
                     accountCount,
-                    replicas.size() - getUnreachableReplicas().size(),
-                    replicas.size());
+                    replicas.size() - uncheckedCount,
+                    replicas.size(),
+                    uncheckedCount == 0
+                            ? ""
+                            : "; " + uncheckedCount
+                                    + " NOT CHECKED, which only --require-all-replicas treats as a failure");
         }
         out.flush();
     }

@@ -101,7 +101,8 @@ class VerificationTest {
     @Test
     void unreachableReplicaIsNamed() {
         accountsByNode.remove("second");
-        assertThat(verifyCluster()).contains("NOT CHECKED: USD on second did not answer", "on 1 of 2 replicas");
+        assertThat(verifyCluster())
+                .contains("NOT CHECKED: USD on second did not answer", "on 1 of 2 replicas", "; 1 NOT CHECKED");
     }
 
     @Test
