@@ -47,9 +47,6 @@ final class ClusterOptions {
     Settings createSettings() {
         Map<String, String> values = new TreeMap<>(settings);
         if (workerCount != null) {
-            if (workerCount < 1 || workerCount > 8) {
-                throw new IllegalArgumentException("--workers is " + workerCount + " but must be 1 to 8");
-            }
             values.put("workers", workerCount.toString());
         }
         return new Settings(values);

@@ -11,15 +11,11 @@ import java.util.regex.Pattern;
 public final class ClusterValidator {
     private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
     private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
-    private static final Pattern SETTING_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
     private ClusterValidator() {}
 
     /** Throws IllegalArgumentException for the first rule that cluster breaks. */
     public static void validate(ClusterConfig cluster) {
-        for (String name : cluster.settings().values().keySet()) {
-            require(SETTING_NAME.matcher(name).matches(), "setting name \"%s\" must be in snake_case", name);
-        }
         Set<String> ids = new HashSet<>();
         Set<String> addresses = new HashSet<>();
         int[][] replicaCounts = new int[cluster.ledgers().size()][ZONE_COUNT + 1];
@@ -45,6 +41,7 @@ public final class ClusterValidator {
                     zones);
         }
         require(!cluster.findNodes(Role.GATEWAY).isEmpty(), "the cluster needs a gateway");
+        validateSettings(cluster);
         for (int ledger = 0; ledger < replicaCounts.length; ledger++) {
             String code = cluster.ledgers().get(ledger);
             for (int zone = 0; zone < ZONE_COUNT; zone++) {
@@ -53,6 +50,19 @@ public final class ClusterValidator {
             }
             int standbyCount = replicaCounts[ledger][ZONE_COUNT];
             require(standbyCount <= 1, "ledger %s has %d standby replicas but may have 1", code, standbyCount);
+        }
+    }
+
+    /** Checks the settings that refer to nodes. */
+    public static void validateSettings(ClusterConfig cluster) {
+        List<String> sequencerIds =
+                cluster.findNodes(Role.SEQUENCER).stream().map(NodeConfig::id).toList();
+        for (String id : cluster.settings().getTrustedSequencers()) {
+            require(
+                    sequencerIds.contains(id),
+                    "setting trusted_sequencers names \"%s\" but the sequencers are %s",
+                    id,
+                    sequencerIds);
         }
     }
 

@@ -1,17 +1,17 @@
 package com.hexmoor.server.config;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Overrides of tunable values, by name. The component that uses a value states its default. */
+/**
+ * Overrides of tunable values, by name. {@link SettingRules} lists the names and valid values, and the component that
+ * uses a value states its default.
+ */
 public record Settings(Map<String, String> values) {
-    public long getLong(String name, long defaultValue) {
-        String value = values.get(name);
-        try {
-            return value == null ? defaultValue : Long.parseLong(value);
-        } catch (NumberFormatException e) {
-            throw new IllegalArgumentException("setting " + name + " is \"" + value + "\" but must be an integer", e);
-        }
+    /** Throws IllegalArgumentException for an unknown name or an invalid value. */
+    public Settings {
+        values.forEach(SettingRules::validateSetting);
     }
 
     public Settings withOverrides(Map<String, String> overrides) {
@@ -20,11 +20,24 @@ public record Settings(Map<String, String> values) {
         return new Settings(merged);
     }
 
+    /** Returns the ids of the sequencers that the operator declares to have a current disk. */
+    public List<String> getTrustedSequencers() {
+        String ids = getString("trusted_sequencers", "").strip();
+        return ids.isEmpty() ? List.of() : List.of(ids.split("\\s*,\\s*", -1));
+    }
+
+    public long getLong(String name, long defaultValue) {
+        return Long.parseLong(getString(name, Long.toString(defaultValue)));
+    }
+
     public int getInt(String name, int defaultValue) {
         return Math.toIntExact(getLong(name, defaultValue));
     }
 
     public String getString(String name, String defaultValue) {
+        if (!SettingRules.getNames().contains(name)) {
+            throw new IllegalStateException("the code reads setting " + name + ", which SettingRules does not list");
+        }
         return values.getOrDefault(name, defaultValue);
     }
 }

@@ -48,7 +48,7 @@ final class Checkpointer {
         this.history = history;
         this.idIndex = idIndex;
         this.store = store;
-        intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_ms", 20_000) * 1_000_000;
+        intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
         slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
         checkpointedOperationPosition = executor.getLastOperationPosition();
         scheduleNext();

@@ -4,17 +4,18 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.ClusterValidator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
 /** Runs one node as this process, until a signal or a fatal error ends it. */
 public final class NodeMain {
@@ -48,21 +49,15 @@ public final class NodeMain {
         System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
         ClusterConfig stored = ClusterToml.read(files.getClusterFile());
         ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(overrides));
-        var log = new EventLog(nodeId, parseLevel(cluster.settings().getString("log_level", "info")), System.err);
+        ClusterValidator.validateSettings(cluster);
+        String level = cluster.settings().getString("log_level", "info");
+        var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
         var process = new NodeProcess(
                 files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
         process.start(NodeFactory::createNode);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
         new CountDownLatch(1).await();
-    }
-
-    private static Level parseLevel(String name) {
-        return Stream.of(Level.values())
-                .filter(level -> level.name().equalsIgnoreCase(name))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "setting log_level is \"" + name + "\" but must be debug, info, warning or error"));
     }
 
     private static void shutDown(NodeProcess process, EventLog log) {

@@ -1,7 +1,6 @@
 package com.hexmoor.server.raft;
 
 import java.lang.System.Logger.Level;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -23,8 +22,8 @@ final class RestartRule {
 
     RestartRule(RaftState state) {
         this.state = state;
-        String trustedIds = state.runtime.getCluster().settings().getString(OVERRIDE_SETTING, "");
-        isOverridden = Arrays.asList(trustedIds.trim().split("\\s*,\\s*", -1)).contains(state.getNodeId(state.self));
+        isOverridden =
+                state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
         isTrusted = isOverridden;
         lastForgottenTerm = state.getTerm();
         if (!isOverridden) {

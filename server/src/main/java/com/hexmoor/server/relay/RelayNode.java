@@ -55,7 +55,7 @@ public final class RelayNode implements Node {
         gateways = new Gateways(runtime.getCluster().nodes().size());
         slicer = runtime.createBackgroundQueue("slicer");
         peerRelays = new PeerRelays(runtime);
-        messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_us", 100) * 1000;
+        messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_micros", 100) * 1000;
         zone = new Zone(runtime, gateways, slicer, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric("hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> tickCount);

@@ -19,7 +19,10 @@ class ClusterTomlTest {
 
     private static ClusterConfig createCluster(int ledgerCount, int ledgerNodeCount) {
         ClusterConfig cluster = new Topology(LedgerLists.createDefaults(ledgerCount), ledgerNodeCount, 2, 2)
-                .createCluster(new UUID(1, 2), "00", new Settings(Map.of("name", "a \"b\"\n")));
+                .createCluster(
+                        new UUID(1, 2),
+                        "00",
+                        new Settings(Map.of("workers", "2", "trusted_sequencers", "sequencer-0,\n sequencer-1")));
         return cluster.withNodes(cluster.nodes().stream()
                 .map(node -> node.withAddress("host" + node.index(), 7400))
                 .toList());
@@ -40,8 +43,10 @@ class ClusterTomlTest {
             zone = 1           | zones = 1          | nodes[1]: unknown key "zones"
             zone = 1           | zone = "b"         | zone must be an integer
             host1              | host0              | address host0:7400 is used twice
-            sequencer-1        | ../x               | node id "../x"
+            sequencer-2        | ../x               | node id "../x"
             = ["EUR"]          | = ["USD"]          | ledger USD has 2 replicas in zone 0
+            workers =          | worker =           | unknown setting "worker"
+            workers = "2"      | workers = 2.5      | setting workers is "2.5"
             port = 7400        | port = = 7400      | cluster.toml line
             """)
     void namesTheMistake(String original, String replacement, String expectedMessage) throws IOException {

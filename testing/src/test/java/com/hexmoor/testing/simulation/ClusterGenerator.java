@@ -56,7 +56,7 @@ final class ClusterGenerator {
         settings.put("scheduling", random.pickElement(List.of("locks", "bounds", "deferred", "deferred", "deferred")));
         settings.put("relay_evaluation", random.drawChance(0.25) ? "off" : "on");
         settings.put("parallel_threshold", random.pickElement(List.of("1", "1", "8", "2048")));
-        drawSetting("checkpoint_interval_ms", 20, 3000);
+        drawSetting("checkpoint_interval_millis", 20, 3000);
         drawPowerOfTwo("relay_window_positions", 5, 12);
         drawPowerOfTwo("history_segment_bytes", 10, 15);
         drawPowerOfTwo("history_page_bytes", 8, 12);
@@ -65,7 +65,7 @@ final class ClusterGenerator {
         drawSetting("history_fetch_bytes", 200, 50_000);
         drawSetting("scan_step_slots", 4, 4096);
         drawSetting("max_inbox_bytes", 2000, 1 << 20);
-        drawSetting("relay_message_interval_us", 10, 2000);
+        drawSetting("relay_message_interval_micros", 10, 2000);
         drawPowerOfTwo("log_segment_bytes", 9, 15);
         drawSetting("log_cache_bytes", 100, 1 << 18);
         drawSetting("log_lagging_bytes", 1000, 1 << 20);
