@@ -67,13 +67,15 @@ final class JvmOptions {
                     isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
         }
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
-        long youngMebibytes = Math.clamp(heapMebibytes / 8, 16, 192);
+        long youngMebibytes = Math.clamp(heapMebibytes / 16, 16, 256);
         return List.of(
                 "-XX:+UseSerialGC",
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
                 "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
                 "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
-                "-Xmn" + youngMebibytes + "m");
+                "-Xmn" + youngMebibytes + "m",
+                // A backlog must fit in a survivor space: promoting it touches new pages during the pause.
+                "-XX:SurvivorRatio=2");
     }
 
     /** The rest of the memory is for the page cache, which serves history and index reads. */

@@ -49,7 +49,7 @@ record GatewaySettings(
         long memoryBytes = Math.max(runtime.getMemoryBytes(), MIN_SIZING_BYTES);
         int gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
         return new GatewaySettings(
-                settings.getLong("gateway_tick_micros", 1000) * 1000,
+                settings.getLong("gateway_tick_micros", Math.max(1000, 300 * gatewayCount)) * 1000,
                 Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
                 settings.getLong("gateway_outage_hold_millis", 2000) * NANOS_PER_MILLI,
                 settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,

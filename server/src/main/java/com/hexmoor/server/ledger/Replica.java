@@ -22,6 +22,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One open replica of a ledger: its storage, its executor, and the duty cycle that moves input through them. */
 final class Replica implements ReplicaView {
@@ -52,6 +53,7 @@ final class Replica implements ReplicaView {
     /** The part of the history that remains to be replayed starts here; -1 afterwards. */
     private long replayLocation;
 
+    private @Nullable ByteWriter spareReply;
     private long durablePosition;
     private boolean syncing;
     private long nextSyncNanos;
@@ -127,14 +129,14 @@ final class Replica implements ReplicaView {
         if (!isRecovering()) {
             executor.markCursor();
         }
-        history.fetchAfter(
-                afterPosition,
-                replyBytes,
-                records -> link.send(new ByteWriter(records.length + 32)
-                        .writeByte(MessageType.HISTORY)
-                        .writeVarint(ledger)
-                        .writeVarint(afterPosition)
-                        .writeBytes(records, 0, records.length)));
+        ByteWriter reply = spareReply == null ? new ByteWriter() : spareReply.clear();
+        spareReply = null;
+        reply.writeByte(MessageType.HISTORY).writeVarint(ledger).writeVarint(afterPosition);
+        history.fetchAfter(afterPosition, replyBytes, reply, filled -> {
+            link.send(filled);
+            // Reuse keeps a sibling's catch-up from filling this heap with large garbage; its last reply is short.
+            spareReply = filled.getLength() >= replyBytes / 4 ? filled : null;
+        });
     }
 
     ReplicaReport createReport(boolean hasDiskSpace) {

@@ -201,9 +201,10 @@ public final class History {
         return out.toByteArray();
     }
 
-    /** Reads in the background about maxBytes of records after afterPosition, ending with a mark; empty if none. */
-    public void fetchAfter(long afterPosition, int maxBytes, Consumer<byte[]> onRead) {
-        flush(() -> scan(readQueue, scanner -> HistoryFetches.copyRecords(scanner, afterPosition, maxBytes), onRead));
+    /** Appends to out, in the background, about maxBytes of any records after afterPosition, ending with a mark. */
+    public void fetchAfter(long afterPosition, int maxBytes, ByteWriter out, Consumer<ByteWriter> onRead) {
+        flush(() ->
+                scan(readQueue, scanner -> HistoryFetches.copyRecords(scanner, afterPosition, maxBytes, out), onRead));
     }
 
     /** Looks up positions in the background, and then, on the node thread, adds the decided ones to the stream. */

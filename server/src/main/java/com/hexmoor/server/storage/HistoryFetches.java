@@ -10,15 +10,14 @@ import java.util.List;
 final class HistoryFetches {
     private HistoryFetches() {}
 
-    static byte[] copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes) {
-        var out = new ByteWriter();
+    static ByteWriter copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes, ByteWriter out) {
         for (boolean found = scanner.advanceToPosition(afterPosition + 1); found; found = scanner.next()) {
             scanner.record.copyTo(out);
             if (scanner.record.isMark() && out.getLength() >= maxBytes) {
                 break;
             }
         }
-        return out.toByteArray();
+        return out;
     }
 
     record FoundOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {

@@ -196,7 +196,8 @@ class HistoryTest {
         var mark = new HistoryRecord();
         mark.position = afterPosition;
         while (true) {
-            byte[] bytes = model.await(onRead -> model.history.fetchAfter(mark.position, 5000, onRead));
+            byte[] bytes = model.await(onRead -> model.history.fetchAfter(
+                    mark.position, 5000, new ByteWriter(), out -> onRead.accept(out.toByteArray())));
             if (bytes.length == 0) {
                 break;
             }

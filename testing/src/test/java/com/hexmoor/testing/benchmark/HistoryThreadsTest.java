@@ -2,6 +2,7 @@ package com.hexmoor.testing.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.storage.HistoryRecord;
 import java.io.IOException;
@@ -24,7 +25,10 @@ class HistoryThreadsTest {
         var benchmark = new HistoryBenchmark(runtime, delayRecords);
         var fetches = new ArrayList<byte[]>();
         var sliceCount = new int[1];
-        benchmark.appendRecords(RECORD_COUNT, history -> history.fetchAfter(1000L * sliceCount[0]++, 1, fetches::add));
+        benchmark.appendRecords(
+                RECORD_COUNT,
+                history -> history.fetchAfter(
+                        1000L * sliceCount[0]++, 1, new ByteWriter(), out -> fetches.add(out.toByteArray())));
         runtime.runUntil(nowNanos -> Long.MAX_VALUE, () -> fetches.size() == sliceCount[0]);
         var record = new HistoryRecord();
         long wrongCount = 0;
