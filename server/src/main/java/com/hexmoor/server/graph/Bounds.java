@@ -52,6 +52,11 @@ sealed class Bounds permits AccountQueue {
         return exactOnly ? LegRead.UNSETTLED : LegRead.evaluate(Long.MIN_VALUE, Long.MAX_VALUE, minimum, maximum, code);
     }
 
+    /** Returns whether the lower bound exceeds floor by less than the distance between the bounds. */
+    boolean isWithinWidthOf(double floor) {
+        return low - floor < (double) high - low;
+    }
+
     private static long getWidth(long amount) {
         return (Math.abs(amount) + 0xFFFF_FFFFL) >>> 32;
     }

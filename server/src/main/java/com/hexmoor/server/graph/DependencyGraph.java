@@ -169,7 +169,7 @@ public final class DependencyGraph {
         drain();
     }
 
-    /** Adds the accounts that have been stalled with at least limit unsettled checks; returns all stalled checks. */
+    /** Adds the stalled accounts that have limit unsettled checks, or risk more; returns all stalled checks. */
     public int findSaturatedAccounts(int limit, List<Long> accounts) {
         int stalledCheckCount = 0;
         for (QueuePool pool : pools) {
@@ -177,7 +177,7 @@ public final class DependencyGraph {
                 // A queue that is merely long, and moves, is no reason to refuse work.
                 if (tracker.stalledRescanCount >= 20) {
                     stalledCheckCount += tracker.unsettledCount;
-                    if (tracker.unsettledCount >= limit) {
+                    if (tracker.unsettledCount >= limit || tracker.risksMoreStalledChecks()) {
                         accounts.add(tracker.queue.account);
                     }
                 }

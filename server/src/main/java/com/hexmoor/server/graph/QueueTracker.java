@@ -4,6 +4,11 @@ import static com.hexmoor.server.graph.IdAllocator.NONE;
 
 /** The cursor and the published chain of a queue. Only a queue that recently had unsettled checks or closes has one. */
 final class QueueTracker {
+    /** A second without progress outlasts every failover, so the queue waits for a ledger that has no replica left. */
+    private static final int LONG_STALL_RESCANS = 100;
+
+    private static final int MIN_STALLED_CHECKS = 16;
+
     final AccountQueue queue;
     int unsettledCount;
     int closeCount;
@@ -108,6 +113,19 @@ final class QueueTracker {
             settleCheck(entry, bounds, graph);
             id = entry.closes ? NONE : stepOver(entry, bounds);
         }
+    }
+
+    /**
+     * Returns whether a further debit is likely to stall too. Each stalled debit widens the bounds and so stalls later
+     * ones; refusing debits until credits have raised the lower bound stops that. See journal/stalled-ledgers.md.
+     */
+    boolean risksMoreStalledChecks() {
+        if (cursorId == NONE || stalledRescanCount < LONG_STALL_RESCANS || unsettledCount < MIN_STALLED_CHECKS) {
+            return false;
+        }
+        Entry stalled = queue.pool.getEntry(cursorId);
+        // A debit's minimum plus its amount is the lowest balance that the overdraft limit allows.
+        return queue.isWithinWidthOf((double) stalled.getMinimum() + stalled.amount);
     }
 
     void endChain() {
