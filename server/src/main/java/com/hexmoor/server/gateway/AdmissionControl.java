@@ -136,6 +136,10 @@ final class AdmissionControl {
         return sequencerRefusal;
     }
 
+    Reply.@Nullable Failure getShutdownRefusal() {
+        return isShuttingDown ? SHUTTING_DOWN : null;
+    }
+
     void refuseAllOperations() {
         isShuttingDown = true;
     }

@@ -74,6 +74,10 @@ final class RequestHandler {
         if (refusal == null) {
             refusal = policy.checkRequest(connection.getToken(), request);
         }
+        if (refusal == null) {
+            // Continuous reads would otherwise keep a stopping gateway from ever draining.
+            refusal = admission.getShutdownRefusal();
+        }
         if (refusal == null
                 && request instanceof Request.ReadBalances read
                 && permits.exceedsOverloadShare(connection)) {
