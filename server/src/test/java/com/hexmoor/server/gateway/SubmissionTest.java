@@ -188,6 +188,7 @@ class SubmissionTest {
 
         gateway.shutDown();
 
+        assertThat(client.getFailureCode(createBalanceRead(0, USD, 1))).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(client.waitForResult(number).outcome()).isEqualTo(Outcome.COMMITTED);
         client.waitUntil(() -> gateway.getProcess() == null);
     }

@@ -103,6 +103,23 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     }
 
     @Test
+    void stalledAccountIsSaturatedOnlyWhileItsLowerBoundIsNearItsLimit() {
+        startAccount(Scheduling.BOUNDS, 100);
+        addTransfer(1, -100);
+        for (long position = 2; position <= 17; position++) {
+            addTransfer(position, -1);
+        }
+        assertThat(findSaturatedAccountsAfter(50)).isEmpty();
+        assertThat(findSaturatedAccountsAfter(60)).hasSize(1);
+
+        // The bounds are [-16, 100], so the lower one reaches their width after 132 more.
+        queue.addCommitted(131);
+        assertThat(findSaturatedAccountsAfter(1)).hasSize(1);
+        queue.addCommitted(1);
+        assertThat(findSaturatedAccountsAfter(1)).isEmpty();
+    }
+
+    @Test
     void rescanSettlesChecksBehindAStalledOne() {
         startAccount(Scheduling.BOUNDS, 100);
         addTransfer(1, -60);
@@ -210,6 +227,15 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
             return Outcome.encodeLegFailure(Outcome.BALANCE_OVERFLOW, 1);
         }
         return failingLeg == 2 ? Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 2) : Outcome.COMMITTED;
+    }
+
+    private List<Long> findSaturatedAccountsAfter(int rescanCount) {
+        for (int index = 0; index < rescanCount; index++) {
+            graph.rescan();
+        }
+        var accounts = new ArrayList<Long>();
+        graph.findSaturatedAccounts(2048, accounts);
+        return accounts;
     }
 
     private void startAccount(Scheduling scheduling, long balance) {
