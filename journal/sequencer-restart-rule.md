@@ -37,3 +37,7 @@ covers delayed replies and real old copies of a disk.
 - Losing all three disks is beyond the rule, but it gave wrong answers, not just an outage. The whole-cluster simulation
   showed the sequencers starting a new log, and gateways matching its positions with the old log's outcomes in the
   replicas' histories. A leader now compares its log with the replicas' durable positions before it admits anything.
+- That check misses a rollback of all three disks by less than one report interval: with the reports withheld, 8 of 8
+  seeds again returned the old log's outcomes. A replica's reply now carries each outcome's batch time, and the gateway
+  compares it with its chunk's. The first attempts to reproduce this passed without the fix: after a power loss the
+  links take seconds to close, and by then a report had arrived.

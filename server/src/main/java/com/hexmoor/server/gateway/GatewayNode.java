@@ -80,7 +80,7 @@ public final class GatewayNode implements Node {
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 message.readVarint();
-                events.handleResults(message);
+                tracker.onFetchedOutcomes(message, runtime.getNanoTime());
             }
             default -> throw new MalformedDataException("a gateway does not handle message type=" + type);
         }

@@ -1,13 +1,16 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every admitted operation exactly one result: the first outcome from any source, a timeout, or a refusal if its
@@ -73,15 +76,34 @@ final class OutcomeTracker {
         placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
     }
 
-    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
-        if (recentIndex >= placedChunks.size() || !placedChunks.get(recentIndex).containsPosition(position)) {
-            int floorIndex = findFloorIndex(position);
-            if (floorIndex < 0 || !placedChunks.get(floorIndex).containsPosition(position)) {
-                return;
+    /**
+     * Handles a replica's reply to a fetch, which names only positions. If every sequencer lost the end of the log, the
+     * replica has other operations at those positions; their batch time tells them apart.
+     */
+    void onFetchedOutcomes(ByteReader results, long nowNanos) {
+        ResultStream.decode(results, new ResultStream.Handler() {
+            private long batchTimeMillis = -1;
+
+            @Override
+            public void onBatchTime(long timeMillis) {
+                batchTimeMillis = timeMillis;
             }
-            recentIndex = floorIndex;
+
+            @Override
+            public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+                TrackedChunk chunk = findPlacedChunk(position);
+                if (chunk != null && chunk.timeMillis == batchTimeMillis) {
+                    OutcomeTracker.this.onOutcome(position, outcome, originalPosition, originalTimeMillis, nowNanos);
+                }
+            }
+        });
+    }
+
+    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(position);
+        if (chunk == null) {
+            return;
         }
-        TrackedChunk chunk = placedChunks.get(recentIndex);
         int index = chunk.findEntry(position);
         if (index < 0) {
             return;
@@ -176,6 +198,17 @@ final class OutcomeTracker {
         admission.releaseOperation(submission.connection());
         output.addError(
                 submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
+    }
+
+    private @Nullable TrackedChunk findPlacedChunk(long position) {
+        if (recentIndex >= placedChunks.size() || !placedChunks.get(recentIndex).containsPosition(position)) {
+            int floorIndex = findFloorIndex(position);
+            if (floorIndex < 0 || !placedChunks.get(floorIndex).containsPosition(position)) {
+                return null;
+            }
+            recentIndex = floorIndex;
+        }
+        return placedChunks.get(recentIndex);
     }
 
     /** Returns the index of the last placed chunk that starts at or before position, or -1. */

@@ -210,7 +210,7 @@ public final class History {
     /** Looks up positions in the background, and then, on the node thread, adds the decided ones to the stream. */
     public void findOutcomes(long[] ascendingPositions, ResultStream into, Runnable onDone) {
         flush(() -> scan(readQueue, scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions), found -> {
-            found.forEach(outcome -> outcome.addTo(into));
+            HistoryFetches.addOutcomes(found, into);
             onDone.run();
         }));
     }

@@ -20,9 +20,16 @@ final class HistoryFetches {
         return out;
     }
 
-    record FoundOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        void addTo(ResultStream stream) {
-            stream.addOutcome(position, outcome, originalPosition, originalTimeMillis);
+    record FoundOutcome(long position, long timeMillis, int outcome, long originalPosition, long originalTimeMillis) {}
+
+    static void addOutcomes(List<FoundOutcome> outcomes, ResultStream stream) {
+        long timeMillis = -1;
+        for (FoundOutcome found : outcomes) {
+            if (found.timeMillis != timeMillis) {
+                timeMillis = found.timeMillis;
+                stream.addBatchTime(timeMillis);
+            }
+            stream.addOutcome(found.position, found.outcome, found.originalPosition, found.originalTimeMillis);
         }
     }
 
@@ -38,9 +45,10 @@ final class HistoryFetches {
             }
             if (Outcome.isDuplicate(record.outcome)) {
                 HistoryRecord original = scanner.readOriginal();
-                found.add(new FoundOutcome(position, record.outcome, original.position, original.timeMillis));
+                found.add(new FoundOutcome(
+                        position, record.timeMillis, record.outcome, original.position, original.timeMillis));
             } else {
-                found.add(new FoundOutcome(position, record.outcome, 0, 0));
+                found.add(new FoundOutcome(position, record.timeMillis, record.outcome, 0, 0));
             }
         }
         return found;

@@ -18,6 +18,9 @@ public final class ResultStream {
     /** The participant index in a relay's merge of every ledger's passing reads. */
     public static final int ALL_PARTICIPANTS = 0xFF;
 
+    /** Chunks are numbered from 1, so a placement with this number is a time record. */
+    private static final long NO_CHUNK = 0;
+
     private static final int COMMITTED = 0;
     private static final int OUTCOME = 1;
     private static final int READS = 2;
@@ -35,6 +38,9 @@ public final class ResultStream {
 
         /** The operations of a chunk have positions from firstPosition on. It precedes their outcomes from a relay. */
         default void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {}
+
+        /** The batch time of the outcomes that follow, in a stream that comes from a history. */
+        default void onBatchTime(long timeMillis) {}
 
         default void onBalance(long token, long position, int state, long balance, long overdraftLimit) {}
 
@@ -75,6 +81,10 @@ public final class ResultStream {
 
     public void addPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
         writeHeader(PLACEMENT, firstPosition).writeVarint(sequenceNumber).writeVarint(timeMillis);
+    }
+
+    public void addBatchTime(long timeMillis) {
+        addPlacement(NO_CHUNK, lastPosition, timeMillis);
     }
 
     public void addBalance(long token, long position, int state, long balance, long overdraftLimit) {
@@ -158,7 +168,14 @@ public final class ResultStream {
                 handler.onChainLink(position, account, delta, amount, rank, code, minimum, maximum);
             }
             case CHAIN_END -> handler.onChainEnd(in.readVarint());
-            case PLACEMENT -> handler.onPlacement(in.readVarint(), position, in.readVarint());
+            case PLACEMENT -> {
+                long sequenceNumber = in.readVarint();
+                if (sequenceNumber == NO_CHUNK) {
+                    handler.onBatchTime(in.readVarint());
+                } else {
+                    handler.onPlacement(sequenceNumber, position, in.readVarint());
+                }
+            }
             case BALANCE ->
                 handler.onBalance(in.readVarint(), position, in.readByte(), in.readSignedVarint(), in.readVarint());
             default -> throw new MalformedDataException("unknown result record kind=" + kind);

@@ -3,16 +3,24 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.wire.MessageType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +60,77 @@ class LostLogTest {
         assertThat(calls).noneMatch(SimulatedClient.Call::isFinished);
         assertThat(listReplicas(cluster)).isEqualTo(replicas);
         supervisor.checkRebuilds();
+    }
+
+    /** The lost positions are so new that no replica has reported them, so the leader admits new operations. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void rolledBackLogGetsNoOutcomesOfTheOldOne(long seed) {
+        var random = new RandomChoices(new SplittableRandom(seed));
+        SimulatedCluster cluster = new ClusterGenerator(random).createCluster(Scenario.NO_FAULTS, Map.of());
+        var context = new SimulationContext(cluster, Scenario.RANDOM_FAULTS, random);
+        var workload = new Workload(context);
+        new Supervisor(context).restoreAll();
+        workload.startSetup();
+        context.requireProgress(
+                "a new cluster starts", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
+        context.getScheduler().runFor(3 * SECOND);
+        List<SimulatedMachine> sequencers = context.findMachines(node -> node.role() == Role.SEQUENCER);
+        List<SimulatedDisk> oldDisks =
+                sequencers.stream().map(sequencer -> sequencer.getDisk().copy()).toList();
+        submitTransfers(workload, 20);
+        context.requireProgress(
+                "every replica executes the transfers",
+                60 * SECOND,
+                () -> workload.isFinished()
+                        && listReplicas(cluster).stream()
+                                        .map(NodeStatus.Replica::position)
+                                        .distinct()
+                                        .count()
+                                == 1,
+                workload::describeUnfinished);
+
+        for (int index = 0; index < sequencers.size(); index++) {
+            sequencers.get(index).crash();
+            sequencers.get(index).setDisk(oldDisks.get(index));
+            sequencers.get(index).start(NodeFactory::createNode);
+        }
+        withholdDurablePositions(context);
+        // The new log would refuse an old session, whose next chunk does not follow the last one that it knows.
+        for (SimulatedMachine gateway : context.findMachines(node -> node.role() == Role.GATEWAY)) {
+            gateway.crash();
+            gateway.start(NodeFactory::createNode);
+        }
+        List<SimulatedClient.Call> calls = submitTransfers(workload, 10);
+        context.getScheduler().runFor(20 * SECOND);
+
+        assertThat(calls).noneMatch(SimulatedClient.Call::isFinished);
+    }
+
+    /** Gives each sequencer one report that names no position, in place of those of the ledger nodes. */
+    private static void withholdDurablePositions(SimulationContext context) {
+        SimulatedProcess sender = context.findMachines(node -> node.role() == Role.RELAY)
+                .getFirst()
+                .getRunningProcess();
+        var report = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(0);
+        for (NodeConfig sequencer : context.getCluster().getConfig().findNodes(Role.SEQUENCER)) {
+            for (SimulatedMachine host :
+                    context.findMachines(node -> node.role().hostsReplicas())) {
+                context.getCluster().getNetwork().block(host.getConfig().index(), sequencer.index());
+            }
+            context.getScheduler()
+                    .schedule(
+                            SECOND / 10,
+                            () -> sender.execute(
+                                    () -> sender.connect(sequencer.index()).send(report)));
+        }
+    }
+
+    private static List<SimulatedClient.Call> submitTransfers(Workload workload, int count) {
+        Supplier<LedgerOperation> transfers =
+                () -> workload.getGenerator().createPairTransfer(List.of("USD"), AccountUniverse.PROBE_ACCOUNTS);
+        return workload.submitOperations(
+                workload.getAdmin(), Stream.generate(transfers).limit(count).toList());
     }
 
     private static List<NodeStatus.Replica> listReplicas(SimulatedCluster cluster) {
