@@ -3,7 +3,6 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.protocol.model.ResultCode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
@@ -75,8 +74,9 @@ public final class Audit implements AutoCloseable {
         return recording.getAcknowledgedCount();
     }
 
-    public long getResultCount(ResultCode code) {
-        return recording.getResultCount(code);
+    /** Returns the highest position that any client has seen. */
+    public long getSeenPosition() {
+        return recording.getSeenPosition();
     }
 
     /** Stops the load, waits for the cluster to recover, and checks every promise. */
@@ -121,14 +121,13 @@ public final class Audit implements AutoCloseable {
             int[] remaining = Arrays.copyOfRange(keys, start, Math.min(keys.length, start + RETRY_BATCH_SIZE));
             report.addChecks(Promise.RECOVERY, remaining.length);
             long deadlineNanos = System.nanoTime() + options.recoveryTimeout().toNanos();
-            while (remaining.length > 0) {
+            for (remaining = retryOnce(remaining); remaining.length > 0; remaining = retryOnce(remaining)) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     report.addViolation(
                             Promise.RECOVERY,
                             remaining.length + " retries have no final result after " + options.recoveryTimeout());
                     return;
                 }
-                remaining = retryOnce(remaining);
             }
         }
     }

@@ -44,8 +44,11 @@ final class FinalCheck {
                 order.verifyThrough(endPosition, diagnostics);
                 return endPosition;
             }));
-        } catch (HexmoorException | IllegalStateException e) {
-            report.addViolation(Promise.SERIAL_ORDER, "the published order cannot be read: " + e.getMessage());
+        } catch (HexmoorException e) {
+            report.addViolation(Promise.RECOVERY, "the published order cannot be read: " + e.getMessage());
+            return;
+        } catch (IllegalStateException gap) {
+            report.addViolation(Promise.SERIAL_ORDER, String.valueOf(gap.getMessage()));
             return;
         }
         results.finish();
@@ -60,7 +63,7 @@ final class FinalCheck {
         try {
             checkReplicas();
         } catch (HexmoorException e) {
-            report.addViolation(Promise.REPLICAS_AGREE, "the replicas cannot be read: " + e.getMessage());
+            report.addViolation(Promise.RECOVERY, "the replicas cannot be read: " + e.getMessage());
         }
     }
 

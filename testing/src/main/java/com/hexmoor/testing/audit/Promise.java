@@ -15,7 +15,7 @@ public enum Promise {
     MONOTONIC_READS("a read with min_position never goes backwards", "reads"),
     STABLE_RECORDS("lookups and log pages equal the final published order", "records"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
-    RECOVERY("after the faults, every retry gets a final result", "retries");
+    RECOVERY("after the faults, every retry is final and every replica answers", "retries");
 
     private final String statement;
     private final String unit;

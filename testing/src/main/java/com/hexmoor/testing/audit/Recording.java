@@ -107,7 +107,7 @@ final class Recording implements ResultListener {
         return acknowledgedCount;
     }
 
-    synchronized long getResultCount(ResultCode code) {
+    private long getResultCount(ResultCode code) {
         return countsByCode[code.ordinal()];
     }
 

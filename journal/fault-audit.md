@@ -1,0 +1,52 @@
+# The fault audit
+
+## Problem
+
+The simulator checks every promise, but has no real threads, sockets or disks. Its checker, `testing.history`, keeps
+objects for every submission and position, which does not suit the 60 million operations of five minutes at peak. The
+audit was written separately from the engine and from that checker, with the promises taken from the documents.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What to record | The operations; or a key from which they are regenerated | The key: 16 bytes a submission with its result. The id encodes the key, so a published record is matched with no hash table. |
+| Real-time order | Timestamps and an interval search; or the highest position seen before each call | The position. All clients share one process, and the published order is the only candidate order, so each check is one comparison. |
+| Clients | Only the Java client; or plain connections too | Both. The library resends, which hides a wrong refusal and legitimately reorders. |
+| Readers | With failover; or pinned to a gateway | Pinned. Readers that fail over all leave a paused gateway, which is the one that might be stale. |
+| All legs or none | Only through the serial replay; or also a read that checks itself | Both. The replay shares its author's reading of the rules with `verify`; the witness accounts need no executor. |
+
+`SerialExecutor`, `OrderVerifier`, `ReplicaVerifier` and the benchmark's generator are reused. `ReplicaVerifier` skips a replica
+that does not answer, so the audit repeats it until all do, and keeps the differences of every attempt.
+
+## Results
+
+One 32-core machine, shared with other work (load average 35 to 80), so the gaps say little about failover.
+
+| Run | Result |
+|---|---|
+| 4 ledgers, 12 nodes, 200,000/s for 25 s in an 8 GiB heap; a gateway and a ledger node killed and restarted | 5,009,487 submissions, 4,851,355 final results, 148,463 refused operations, 21,146 reads; no violation; longest gap 210 ms; the check took about 10 s |
+| The fault tests, 500 operations and 100 reads a second | No violation, and no node stopped by itself |
+
+## Reading the code against its assumptions
+
+Read: the Raft core and its log, chunk sessions and retention, history, checkpoints and id runs, replica recovery, the
+data directory, TLS, and the client's retries. None showed a way to lose an acknowledged result within the fault model.
+The dependency graph and the relay's evaluation were exercised but not read.
+
+| Assumption | Finding |
+|---|---|
+| `force(false)` is fdatasync, and covers the size | Used for data; directories use `force(true)` |
+| A creation or rename is durable only after its directory's fsync | Followed. One gap: a process killed between `mkdir` and the parent's fsync leaves a directory that the next process does not sync. It matters only if the power fails before the kernel writes it back, and then costs that replica a rebuild. |
+| A failed fsync cannot be retried | The process stops. A restart without a reboot can still read the cached pages, so that disk counts as damaged. |
+| Positional reads and writes may be short | Both loop |
+| Netty's default host name check | Stated explicitly on both sides: on for clients; off between nodes, which compare the certificate's subject before sending |
+
+Three limits were missing from the documents and are now in `docs/guarantees.md`: account hashes are rarely comparable
+under steady load, old history is never scrubbed, and a forward clock jump on a leader holds batch time ahead.
+
+## Wrong guesses
+
+- Pausing a follower does not make it stale: the kernel buffers the leader's appends, and it stores them when it resumes.
+  The test with an empty sequencer therefore asserts that nothing commits, which holds however stale the other one is.
+- SIGKILL cannot show an acknowledgement before fsync, because the page cache survives it.

@@ -1,0 +1,245 @@
+package com.hexmoor.testing.audit;
+
+import static com.hexmoor.testing.audit.Recording.LIBRARY_CONNECTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.cli.verify.LogRecord;
+import com.hexmoor.cli.verify.SerialExecutor;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.ResultCode;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plants one defect at a time in a correct history, and expects exactly the matching promises to be violated. */
+class CheckersTest {
+    private static final long TIME_MILLIS = 1_800_000_000_000L;
+    private static final int PRINCIPAL = 1;
+
+    private final AuditWorkload workload = new AuditWorkload(3, 30, 100_000, 7);
+    private final Recording recording = new Recording();
+    private final SerialExecutor model = new SerialExecutor();
+    private final List<LogRecord> log = new ArrayList<>();
+
+    @BeforeEach
+    void recordCorrectHistory() {
+        workload.forEachOpening(opening -> publishOperation(operation -> {
+            operation.type = opening.type;
+            operation.ledger = opening.ledger;
+            operation.account = opening.account;
+            operation.openingBalance = opening.openingBalance;
+            operation.overdraftLimit = opening.overdraftLimit;
+        }));
+        for (int number = 0; number < 3000; number++) {
+            acknowledge(submitKey(2 * number), publishKey(2 * number));
+            if (number % 10 == 9) {
+                // A retry, or another content with the same id.
+                acknowledge(submitKey(number), publishKey(number));
+                addRead(Request.LATEST, readWitnesses());
+            }
+        }
+    }
+
+    @Test
+    void acceptsACorrectHistoryWithRefusedAndUnknownSubmissions() {
+        recording.onFailure(submitKey(9000), ResultCode.OVERLOADED, "");
+        recording.onFailure(submitKey(9002), ResultCode.TIMEOUT, "");
+        submitKey(9004);
+        publishKey(9004);
+        addLogPage(log.getLast());
+        addTotals(BigInteger.ZERO);
+        assertViolations();
+    }
+
+    @Test
+    void findsALostAcknowledgedOperation() {
+        log.remove(log.size() - 1);
+        assertViolations(Promise.ACKNOWLEDGED, Promise.PREFIX_READS);
+    }
+
+    @Test
+    void findsAnAcknowledgedPositionThatHoldsAnotherOperation() {
+        int lostSubmission = submitKey(9000);
+        submitKey(9002);
+        acknowledge(lostSubmission, publishKey(9002));
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
+    void findsAWrongAcknowledgedOutcome() {
+        recording.onOutcome(submitKey(9000), Outcome.EXPIRED, publishKey(9000).position, TIME_MILLIS);
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
+    void findsAWrongAcknowledgedTime() {
+        int submission = submitKey(9000);
+        LogRecord record = publishKey(9000);
+        recording.onOutcome(submission, record.outcome, record.position, TIME_MILLIS + 1);
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
+    void findsAlteredContent() {
+        submitKey(9000);
+        publishKey(9000).operation.expiresAtMicros--;
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
+    void findsASequencedRefusal() {
+        recording.onFailure(submitKey(9000), ResultCode.SEQUENCER_UNAVAILABLE, "");
+        publishKey(9000);
+        assertViolations(Promise.REFUSED);
+    }
+
+    @Test
+    void findsARetryThatIsAppliedTwice() {
+        submitKey(0);
+        publishKey(0).outcome = Outcome.COMMITTED;
+        assertViolations(Promise.AT_MOST_ONCE);
+    }
+
+    @Test
+    void findsAnOperationBeforeAPositionThatWasAlreadySeen() {
+        LogRecord early = publishKey(9000);
+        acknowledge(submitKey(9002), publishKey(9002));
+        acknowledge(recording.addBatch(new int[] {9000}, LIBRARY_CONNECTION), early);
+        assertViolations(Promise.REAL_TIME_ORDER);
+    }
+
+    @Test
+    void findsReorderingWithinAConnection() {
+        int first = submitKey(9000);
+        acknowledge(submitKey(9002), publishKey(9002));
+        acknowledge(first, publishKey(9000));
+        assertViolations(Promise.CONNECTION_ORDER);
+    }
+
+    @Test
+    void findsATransferThatIsVisibleOnOneLedgerOnly() {
+        List<Reply.Account> accounts = new ArrayList<>(readWitnesses().accounts());
+        for (int index = 0; index < 2; index++) {
+            Reply.Account account = accounts.get(index);
+            accounts.set(index, new Reply.Account(account.number(), account.balance() + (index == 0 ? -5 : 5), 0, 0));
+        }
+        addRead(Request.LATEST, new Reply.Balances(log.size(), accounts));
+        assertViolations(Promise.ALL_LEGS_OR_NONE, Promise.PREFIX_READS);
+    }
+
+    @Test
+    void findsAStaleDefaultRead() {
+        Reply.Balances stale = readWitnesses();
+        acknowledge(submitKey(9000), publishKey(9000));
+        addRead(Request.LATEST, stale);
+        assertViolations(Promise.LINEARIZABLE_READS);
+    }
+
+    @Test
+    void findsAReadBelowItsMinPosition() {
+        addRead(log.size() + 1, readWitnesses());
+        assertViolations(Promise.MONOTONIC_READS);
+    }
+
+    @Test
+    void findsAWrongTotal() {
+        addTotals(BigInteger.ONE);
+        assertViolations(Promise.CONSERVED_TOTALS);
+    }
+
+    @Test
+    void findsARecordThatChangedAfterItWasRead() {
+        submitKey(9000);
+        addLogPage(publishKey(9000));
+        log.getLast().outcome = Outcome.EXPIRED;
+        assertViolations(Promise.STABLE_RECORDS);
+    }
+
+    @Test
+    void findsAnAcknowledgedIdThatALookupMisses() {
+        var lookup = new Request.LookupTransfer(Request.LATEST, 0, 1, 2, "");
+        recording.addObservation(
+                new Observation(log.size(), lookup, new Reply.Failure(ErrorCode.NOT_FOUND, ""), false));
+        assertViolations(Promise.STABLE_RECORDS);
+    }
+
+    private int submitKey(int key) {
+        return recording.addBatch(new int[] {key}, 0);
+    }
+
+    private LogRecord publishKey(int key) {
+        return publishOperation(operation -> workload.fillOperation(key, operation));
+    }
+
+    private LogRecord publishOperation(Consumer<Operation> fill) {
+        LogRecord record = new LogRecord();
+        fill.accept(record.operation);
+        record.position = log.size() + 1L;
+        record.timeMillis = TIME_MILLIS;
+        record.outcome = model.execute(record.operation, PRINCIPAL, record.position, TIME_MILLIS);
+        record.originalPosition = model.getOriginalPosition();
+        log.add(record);
+        return record;
+    }
+
+    private void acknowledge(int submission, LogRecord record) {
+        long position = Outcome.isDuplicate(record.outcome) ? record.originalPosition : record.position;
+        recording.onOutcome(submission, record.outcome, position, record.timeMillis);
+    }
+
+    private Reply.Balances readWitnesses() {
+        List<Reply.Account> accounts = new ArrayList<>();
+        for (Request.AccountKey key : workload.listWitnessAccounts(0)) {
+            var account = Objects.requireNonNull(model.getLedger(key.ledger()).findAccount(key.account()));
+            accounts.add(new Reply.Account(key.account(), account.balance(), 0, account.state()));
+        }
+        return new Reply.Balances(log.size(), accounts);
+    }
+
+    private void addRead(long minPosition, Reply.Balances reply) {
+        var request = new Request.ReadBalances(minPosition, workload.listWitnessAccounts(0));
+        recording.addObservation(new Observation(recording.getSeenPosition(), request, reply, true));
+    }
+
+    private void addTotals(BigInteger excess) {
+        BigInteger issued = model.getLedger(0).getIssued();
+        var total = new Reply.LedgerTotal(0, model.getLedger(0).getAccountCount(), issued.add(excess), issued);
+        var request = new Request.ReadTotals(Request.LATEST, 0, "");
+        recording.addObservation(new Observation(0, request, new Reply.Totals(log.size(), List.of(total)), false));
+    }
+
+    private void addLogPage(LogRecord record) {
+        ByteWriter payload = new ByteWriter().writeVarint(PRINCIPAL);
+        OperationCodec.encode(record.operation, payload);
+        var page = new RecordPage.Builder();
+        page.addRecord(record.position, TIME_MILLIS, record.outcome, 0, payload.getArray(), 0, payload.getLength());
+        var reply = new Reply.Records(record.position, List.of(), page.buildPage());
+        recording.addObservation(new Observation(0, new Request.ReadLog(record.position, 1), reply, false));
+    }
+
+    private void assertViolations(Promise... expected) {
+        AuditReport report = new AuditReport();
+        SerialExecutor executor = new SerialExecutor();
+        var results = new ResultChecker(recording, workload, executor, report);
+        var reads = new ObservationChecker(recording.listObservations(), executor, report);
+        for (LogRecord record : log) {
+            executor.execute(record.operation, PRINCIPAL, record.position, record.timeMillis);
+            results.acceptRecord(record);
+            reads.acceptRecord(record);
+        }
+        results.finish();
+        reads.finish();
+        assertThat(report.listViolatedPromises()).as("%s", report).containsExactlyInAnyOrder(expected);
+    }
+}
