@@ -13,13 +13,15 @@ import java.util.stream.IntStream;
 
 /** Puts a cluster under recorded load while the caller injects faults, and then checks the record. */
 public final class Audit implements AutoCloseable {
-    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(120);
+    static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int RETRY_BATCH_SIZE = 10_000;
     private static final int REPEATED_SAMPLE_COUNT = 2000;
 
     /**
+     * The load and the timeouts of an audit.
+     *
      * @param rate operations a second
      * @param readRate reads a second
      * @param customerBalance the opening balance of a customer; the mean amount is 10,000

@@ -4,7 +4,7 @@ import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +31,7 @@ final class Recording implements ResultListener {
     private final LongPages results = new LongPages();
     private final List<Batch> batches = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
-    private final long[] countsByCode = new long[ResultCode.values().length];
+    private final Map<ResultCode, long[]> countsByCode = new EnumMap<>(ResultCode.class);
     private int submissionCount;
     private long seenPosition;
     private long acknowledgedCount;
@@ -62,7 +62,7 @@ final class Recording implements ResultListener {
         results.set(submission, position << OUTCOME_BITS | outcome);
         keysAndTimes.set(submission, keysAndTimes.get(submission) | Integer.toUnsignedLong((int) timeMillis));
         seenPosition = Math.max(seenPosition, position);
-        countsByCode[ResultCode.fromOutcome(outcome).ordinal()]++;
+        countResult(ResultCode.fromOutcome(outcome));
         duplicateCount += Outcome.isDuplicate(outcome) ? 1 : 0;
         long nowNanos = System.nanoTime();
         if (acknowledgedCount++ > 0) {
@@ -74,7 +74,7 @@ final class Recording implements ResultListener {
     @Override
     public synchronized void onFailure(long submission, ResultCode code, String message) {
         results.set(submission, code == ResultCode.TIMEOUT ? UNKNOWN : REFUSED);
-        countsByCode[code.ordinal()]++;
+        countResult(code);
     }
 
     synchronized void addObservation(Observation observation) {
@@ -107,12 +107,9 @@ final class Recording implements ResultListener {
         return acknowledgedCount;
     }
 
-    private long getResultCount(ResultCode code) {
-        return countsByCode[code.ordinal()];
-    }
-
     synchronized long getUnansweredCount() {
-        return submissionCount - Arrays.stream(countsByCode).sum();
+        return submissionCount
+                - countsByCode.values().stream().mapToLong(count -> count[0]).sum();
     }
 
     synchronized List<Batch> listBatches() {
@@ -133,12 +130,12 @@ final class Recording implements ResultListener {
 
     synchronized String describeCounts() {
         Map<String, Long> counts = new TreeMap<>();
-        for (ResultCode code : ResultCode.values()) {
-            if (getResultCount(code) > 0) {
-                counts.put(code.toString(), getResultCount(code));
-            }
-        }
+        countsByCode.forEach((code, count) -> counts.put(code.toString(), count[0]));
         return "submissions=" + submissionCount + ", duplicates=" + duplicateCount + ", unanswered="
                 + getUnansweredCount() + ", answered reads=" + observations.size() + ", results=" + counts;
+    }
+
+    private void countResult(ResultCode code) {
+        countsByCode.computeIfAbsent(code, _ -> new long[1])[0]++;
     }
 }

@@ -51,7 +51,7 @@ final class FaultCluster implements AutoCloseable {
             "history_segment_bytes", "65536",
             "id_buffer_entries", "256",
             "relay_window_positions", "4096",
-            "checkpoint_interval_ms", "1000");
+            "checkpoint_interval_millis", "1000");
 
     private final Path directory;
     private final Thread shutdownHook = new Thread(this::killAllNodes);
