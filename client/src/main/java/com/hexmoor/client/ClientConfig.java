@@ -40,7 +40,7 @@ public record ClientConfig(
     public static ClientConfig load(Path file) throws IOException {
         try {
             JsonNode root = new TomlMapper().readTree(Files.readString(file).replaceFirst("^\uFEFF", ""));
-            Path caFile = root.has("ca_file") ? file.resolveSibling(getString(root.path("ca_file"), "ca_file")) : null;
+            Path caFile = root.has("ca_file") ? resolveCaFile(file, getString(root.path("ca_file"), "ca_file")) : null;
             String token = getString(root.path("token"), "token");
             return new ClientConfig(getStrings(root, "endpoints"), getStrings(root, "http_endpoints"), token, caFile);
         } catch (NoSuchFileException e) {
@@ -74,6 +74,13 @@ public record ClientConfig(
             throw new IllegalArgumentException("endpoint '" + endpoint + "' is not of the form host:port");
         }
         return InetSocketAddress.createUnresolved(uri.getHost().replaceAll("[\\[\\]]", ""), uri.getPort());
+    }
+
+    /** A local cluster's ca_file is absolute, and moves with its directory. */
+    private static Path resolveCaFile(Path clientFile, String caFile) {
+        Path named = clientFile.resolveSibling(caFile);
+        Path sibling = clientFile.resolveSibling(named.getFileName());
+        return !Files.exists(named) && Files.exists(sibling) ? sibling : named;
     }
 
     private static List<String> getStrings(JsonNode root, String key) {

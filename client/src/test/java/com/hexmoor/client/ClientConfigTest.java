@@ -25,6 +25,15 @@ class ClientConfigTest {
         assertThat(config.toString()).doesNotContain("secret");
     }
 
+    @Test
+    void findsCaFileOfMovedDirectory() throws IOException {
+        Path caFile = Files.createFile(directory.resolve("ca.pem"));
+        ClientConfig config =
+                load("endpoints = ['a:1']\ntoken = 't'\nca_file = '" + directory.resolve("old/ca.pem") + "'");
+
+        assertThat(config.caFile()).isEqualTo(caFile);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             endpoints = ['a:1']                    | token is missing

@@ -37,7 +37,10 @@ public final class ClusterInitializer {
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
         createKeys(files, cluster);
-        String caFile = files.getAuthorityCertificateFile().getFileName().toString();
+        // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
+        Path authorityFile = files.getAuthorityCertificateFile();
+        boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);
+        String caFile = (isLocal ? authorityFile.toAbsolutePath() : authorityFile.getFileName()).toString();
         ClusterFiles.writeSecret(
                 files.getClientFile(),
                 formatEndpoints(cluster) + "token = " + ClusterToml.quote(token) + "\nca_file = "

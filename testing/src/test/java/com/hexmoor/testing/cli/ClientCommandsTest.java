@@ -43,6 +43,14 @@ class ClientCommandsTest {
     }
 
     @Test
+    void clientFileAloneIsEnough() throws IOException {
+        Files.copy(SharedCluster.getDirectory().resolve("client.toml"), directory.resolve("client.toml"));
+
+        CommandRun.runCommand(directory, "balance", "USD:" + SharedCluster.openAccount("USD", 1))
+                .assertSuccess();
+    }
+
+    @Test
     void importOfAFileWithAWrongRowChangesNothing() throws IOException {
         long account = SharedCluster.allocateAccount();
         Path file = writeFile(HEADER + "USD," + account + ",5,0\nEUR," + account + ",7.50,0\n");
