@@ -34,11 +34,18 @@ final class FinalAudit {
         awaitsNoProblems = context.getRandom().drawChance(0.2);
     }
 
-    void auditCluster() {
-        long position =
-                ((Reply.Position) call(List.of(new Request.ReadPosition())).getFirst()).position();
+    /** Returns the position at which all replicas agree. */
+    long waitForAgreement() {
+        long position = ((Reply.Position)
+                        sendRequests(List.of(new Request.ReadPosition())).getFirst())
+                .position();
         context.requireProgress(
                 "all replicas agree", TIMEOUT_NANOS, () -> pollAgreement(position), () -> "position=" + position);
+        return position;
+    }
+
+    void auditCluster() {
+        long position = waitForAgreement();
         var requests = new ArrayList<Request>();
         for (NodeConfig node : context.getCluster().getConfig().nodes()) {
             for (int ledger : node.ledgers()) {
@@ -46,7 +53,7 @@ final class FinalAudit {
             }
         }
         requests.add(new Request.ReadTotals(position, Request.ALL_LEDGERS, ""));
-        call(requests);
+        sendRequests(requests);
         List<LogEntry> log = readLog();
         context.getStatistics().addCount("log.entries", log.size());
         context.getStatistics()
@@ -85,13 +92,13 @@ final class FinalAudit {
     }
 
     /** Reads to the end, and on if a read that was still in flight has meanwhile seen more. */
-    private List<LogEntry> readLog() {
+    List<LogEntry> readLog() {
         var log = new ArrayList<LogEntry>();
         int limit = context.getRandom().drawInt(200, FrameLimits.MAX_ITEMS);
         while (true) {
             long observedPosition = context.getHistory().getObservedPosition();
-            Reply reply =
-                    call(List.of(new Request.ReadLog(log.size() + 1, limit))).getFirst();
+            Reply reply = sendRequests(List.of(new Request.ReadLog(log.size() + 1, limit)))
+                    .getFirst();
             boolean hasGrown = log.addAll(ReplyMapper.createLogEntries((Reply.Records) reply, context.getLedgers()));
             if (!hasGrown && observedPosition == context.getHistory().getObservedPosition()) {
                 return log;
@@ -100,7 +107,7 @@ final class FinalAudit {
     }
 
     /** Returns the replies in the order of their arrival. */
-    private List<Reply> call(List<Request> requests) {
+    List<Reply> sendRequests(List<Request> requests) {
         var replies = new ArrayList<Reply>();
         var unanswered = new ArrayList<>(requests);
         for (Request request : requests) {

@@ -1,0 +1,92 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.history.ClientHistory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the committed files of each released format. A failure means that an upgrade would lose or rebuild data. */
+class FormatVersionTest {
+    private static final Path FIXTURES = Path.of(System.getProperty("hexmoor.checkout"), "testing/src/test/fixtures");
+
+    @Test
+    void readsVersion1() throws IOException {
+        verifyFixture(new FormatFixture(FIXTURES.resolve("format-v1")));
+    }
+
+    /** With -Dhexmoor.newFixture=NAME, keeps the files as a new fixture. */
+    @Test
+    void readsWhatTheCurrentCodeWrites(@TempDir Path temporaryDirectory) throws IOException {
+        String name = System.getProperty("hexmoor.newFixture");
+        var fixture =
+                new FormatFixture(name == null ? temporaryDirectory : Files.createDirectory(FIXTURES.resolve(name)));
+        fixture.writeFiles();
+        verifyFixture(fixture);
+    }
+
+    private static void verifyFixture(FormatFixture fixture) throws IOException {
+        List<LogEntry> order = fixture.recoverOrder();
+        assertThat(fixture.getOrderFile()).hasContent(FormatFixture.formatOrder(order));
+
+        SimulationContext context = fixture.loadCluster();
+        verifyReplicasAlone(context);
+
+        // The audit requires each published operation to have been submitted before any client saw its position.
+        listSubmitted(order)
+                .forEach(entry -> context.getHistory()
+                        .recordSubmission(ClientHistory.UNORDERED, entry.principal(), entry.operation()));
+        new Supervisor(context).restoreAll();
+        var workload = new Workload(context);
+
+        // Repeating the operations tests the id index, since the audit requires each to be a duplicate or a conflict.
+        List<LedgerOperation> operations =
+                listSubmitted(order).map(LogEntry::operation).toList();
+        workload.submitOperations(workload.getAdmin(), operations);
+        context.requireProgress("repeats finish", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
+
+        var audit = new FinalAudit(context, workload.getAdmin());
+        audit.sendRequests(FormatFixture.createStatementRequests());
+        var tokens = (Reply.Tokens)
+                audit.sendRequests(List.of(new Request.ListTokens())).getFirst();
+        assertThat(tokens.tokens())
+                .map(token -> new Request.CreateToken(token.principal(), token.role(), token.scope()))
+                .contains(FormatFixture.SCOPED_TOKEN);
+        audit.auditCluster();
+        assertThat(context.getCluster().getLogEvents())
+                .map(LogEvent::name)
+                .doesNotContain("replica_rebuilding", "log_segment_discarded", "log_segment_damaged");
+    }
+
+    private static Stream<LogEntry> listSubmitted(List<LogEntry> order) {
+        return order.stream().filter(entry -> !(entry.operation() instanceof LedgerCreation));
+    }
+
+    /** With no peer to copy from, each USD replica must recover its undecided transfers from its own files. */
+    private static void verifyReplicasAlone(SimulationContext context) {
+        for (SimulatedMachine machine :
+                context.findMachines(node -> node.ledgers().contains(0))) {
+            machine.start(NodeFactory::createNode);
+            context.getScheduler().runFor(SECOND / 10);
+            assertThat(machine.getStatus().replicas())
+                    .map(NodeStatus.Replica::waitingCount)
+                    .containsExactly((long) FormatFixture.UNDECIDED_COUNT);
+            machine.crash();
+        }
+    }
+}
