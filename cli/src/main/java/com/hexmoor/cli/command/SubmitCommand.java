@@ -21,7 +21,9 @@ import picocli.CommandLine.Parameters;
         description = "Submit JSON Lines of transfers and print one result a line, in order."
                 + " Fails if any is refused or unknown; a rejection is not a failure.")
 public final class SubmitCommand extends ClientCommand {
-    private static final int MAX_PENDING_TRANSFERS = 50_000;
+    /** Below gateway_min_operations_in_flight, so that the file's own load causes no refusal, whose retry would reorder it. */
+    private static final int MAX_PENDING_TRANSFERS = 8000;
+
     private static final long END_OF_INPUT = -1;
 
     /** At the end of the input, lineNumber is END_OF_INPUT, and result has failed if reading did. */
@@ -73,12 +75,14 @@ public final class SubmitCommand extends ClientCommand {
         long refusedCount = 0;
         long unknownCount = 0;
         String firstProblem = null;
+        var order = new LineOrder(getDiagnostics());
         PendingLine line = takeLine(out);
         for (; line.lineNumber() != END_OF_INPUT; line = takeLine(out)) {
             Result result = line.result().join();
             out.writeResult(result);
             out.writeNewline();
             progress.addCount(1);
+            order.checkResult(line.lineNumber(), result);
             finalCount += result.status().isFinal() ? 1 : 0;
             refusedCount += result.status() == Status.REFUSED ? 1 : 0;
             unknownCount += result.status() == Status.UNKNOWN ? 1 : 0;
