@@ -3,7 +3,6 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
@@ -12,12 +11,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
-import com.hexmoor.server.wire.Slice;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -38,11 +32,7 @@ public final class SequencerClient {
     /** The result of a read-position request that no leader answered within two seconds. */
     public static final long NO_POSITION = -1;
 
-    private static final long READ_TIMEOUT_NANOS = 2_000_000_000;
-    private static final long READ_INTERVAL_NANOS = 1_000_000;
     private static final long LEADER_TIMEOUT_NANOS = 2_000_000_000;
-    private static final int MAX_CHUNKS_IN_FLIGHT = 512;
-    private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
 
     /** Receives what the leader reports. */
     public interface Listener {
@@ -53,10 +43,6 @@ public final class SequencerClient {
         void onTokenTableChanged(TokenTable table);
     }
 
-    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, long appendNanos) {}
-
-    private record PendingRead(long requestId, long startNanos, LongConsumer onPosition) {}
-
     private record PendingCommand(TokenCommand command, Consumer<@Nullable Token> onCommitted) {}
 
     private final NodeRuntime runtime;
@@ -64,9 +50,10 @@ public final class SequencerClient {
     private final Listener listener;
     private final PeerLinks peerLinks;
     private final List<NodeConfig> sequencers;
-    private final @Nullable Link[] greetedLinks;
+    private final @Nullable Link[] helloLinks;
+    private final ChunkQueue chunks;
+    private final ReadIndexRequests reads = new ReadIndexRequests();
     private final ByteWriter out = new ByteWriter();
-    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
     private @Nullable Link leaderLink;
     private long leaderTerm;
@@ -74,18 +61,6 @@ public final class SequencerClient {
     private long lastLeaderMessageNanos;
     private long committedPosition;
     private @Nullable TokenTable tokenTable;
-
-    private final ArrayDeque<PendingChunk> chunksInFlight = new ArrayDeque<>();
-    private final ArrayDeque<PendingChunk> chunksToSend = new ArrayDeque<>();
-    private long nextSequenceNumber = 1;
-    private long lastSentSequenceNumber;
-    private long unplacedBytes;
-    private long bytesInFlight;
-
-    private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
-    private long lastReadId;
-    private long lastReadSendNanos;
-    private boolean isReadInFlight;
 
     private final TreeMap<Long, PendingCommand> commands = new TreeMap<>();
     private long lastCommandId;
@@ -96,9 +71,10 @@ public final class SequencerClient {
         this.runtime = runtime;
         this.session = session;
         this.listener = listener;
+        chunks = new ChunkQueue(session);
         peerLinks = new PeerLinks(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
-        greetedLinks = new Link[sequencers.size()];
+        helloLinks = new Link[sequencers.size()];
     }
 
     /** Returns whether a node's message whose first byte is type belongs to this class. */
@@ -130,39 +106,27 @@ public final class SequencerClient {
 
     /** Queues a copy of operationCount records as the next chunk, and returns its sequence number. */
     public long appendChunk(int operationCount, byte[] records, int offset, int length) {
-        if (operationCount <= 0 || length > MAX_CHUNK_BYTES) {
-            throw new IllegalArgumentException(
-                    "chunk has operationCount=" + operationCount + " and length=" + length + " (maximum 256 KiB)");
-        }
-        byte[] copy = Arrays.copyOfRange(records, offset, offset + length);
-        var chunk = new Batch.Chunk(session, nextSequenceNumber, operationCount, copy, 0, length);
-        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), runtime.getNanoTime()));
-        unplacedBytes += length;
-        return nextSequenceNumber++;
+        return chunks.appendChunk(operationCount, records, offset, length, runtime.getNanoTime());
     }
 
     /** Returns the highest sequence number ever sent. Higher ones have certainly not been sequenced. */
     public long getLastSentSequenceNumber() {
-        return lastSentSequenceNumber;
+        return chunks.getLastSentSequenceNumber();
     }
 
     /** Drops the chunks after {@link #getLastSentSequenceNumber()}. Later chunks reuse their sequence numbers. */
     public void discardUnsentChunks() {
-        while (nextSequenceNumber - 1 > lastSentSequenceNumber) {
-            unplacedBytes -= chunksToSend.removeLast().chunk.length();
-            nextSequenceNumber--;
-        }
+        chunks.discardUnsentChunks();
     }
 
     /** Returns the size of the chunks that are appended and not yet placed. */
     public long getUnplacedBytes() {
-        return unplacedBytes;
+        return chunks.getUnplacedBytes();
     }
 
     /** Returns the time since the oldest unplaced chunk was appended, or 0 if there is none. */
     public long getUnplacedAgeNanos(long nowNanos) {
-        PendingChunk oldest = chunksInFlight.isEmpty() ? chunksToSend.peek() : chunksInFlight.peek();
-        return oldest == null ? 0 : nowNanos - oldest.appendNanos;
+        return chunks.getUnplacedAgeNanos(nowNanos);
     }
 
     /**
@@ -170,7 +134,7 @@ public final class SequencerClient {
      * #NO_POSITION}. Requests made between two sends share one message.
      */
     public void requestReadPosition(LongConsumer onPosition) {
-        reads.add(new PendingRead(lastReadId + 1, runtime.getNanoTime(), onPosition));
+        reads.addRequest(onPosition, runtime.getNanoTime());
     }
 
     /** Creates a token, retrying across failovers. onCommitted runs once {@link #getTokenTable()} has it. */
@@ -210,42 +174,29 @@ public final class SequencerClient {
 
     /** Sends what is pending, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
-        greetSequencers();
-        while (!reads.isEmpty() && nowNanos - reads.getFirst().startNanos >= READ_TIMEOUT_NANOS) {
-            reads.removeFirst().onPosition.accept(NO_POSITION);
-        }
+        sendHellos();
+        reads.expireRequests(nowNanos);
         long deadlineNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
         Link link = leaderLink;
         if (link == null || !isLeaderKnown()) {
             return deadlineNanos;
         }
         if (admissionEpoch != 0) {
-            sendChunks(link);
+            chunks.sendChunks(link, out);
         }
         sendCommands(link);
-        return Math.min(deadlineNanos, sendReadRequest(link, nowNanos));
-    }
-
-    private BitSet findLedgers(Batch.Chunk chunk) {
-        var ledgers = new BitSet();
-        var batch = new Batch(LogCursor.START, LogCursor.START, 0, List.of(chunk));
-        Slice.visitRecords(batch, participants, (_, _, _, _, participantCount) -> {
-            for (int index = 0; index < participantCount; index++) {
-                ledgers.set(participants[index]);
-            }
-        });
-        return ledgers;
+        return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos));
     }
 
     private void sendHello(Link link) {
         link.send(out.clear().writeByte(GatewayProtocol.HELLO).writeLong(session));
     }
 
-    private void greetSequencers() {
-        for (int index = 0; index < greetedLinks.length; index++) {
+    private void sendHellos() {
+        for (int index = 0; index < helloLinks.length; index++) {
             Link link = peerLinks.getLink(sequencers.get(index).index());
-            if (!link.equals(greetedLinks[index])) {
-                greetedLinks[index] = link;
+            if (!link.equals(helloLinks[index])) {
+                helloLinks[index] = link;
                 sendHello(link);
             }
         }
@@ -268,13 +219,10 @@ public final class SequencerClient {
         if (isNewLeader) {
             sendHello(link);
             lastSentCommandId = 0;
-            isReadInFlight = false;
+            reads.resendRequest();
         }
         if (isNewLeader || epoch != admissionEpoch) {
-            while (!chunksInFlight.isEmpty()) {
-                chunksToSend.addFirst(chunksInFlight.removeLast());
-            }
-            bytesInFlight = 0;
+            chunks.requeueChunksInFlight();
         }
         leaderLink = link;
         leaderTerm = term;
@@ -282,61 +230,20 @@ public final class SequencerClient {
         committedPosition = Math.max(committedPosition, message.readVarint());
     }
 
-    private void sendChunks(Link link) {
-        while (!chunksToSend.isEmpty()
-                && chunksInFlight.size() < MAX_CHUNKS_IN_FLIGHT
-                && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
-            chunksInFlight.add(chunksToSend.removeFirst());
-            Batch.Chunk chunk = chunksInFlight.getLast().chunk;
-            bytesInFlight += chunk.length();
-            lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
-            new SubmittedChunk(
-                            chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
-                    .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
-            link.send(out);
-        }
-    }
-
     private void onPlacements(ByteReader message) {
         while (message.hasRemaining()) {
             Placement placement = Placement.decode(message);
-            ArrayDeque<PendingChunk> queue = chunksInFlight.isEmpty() ? chunksToSend : chunksInFlight;
-            // Any other placement is a repeat, or is reported again when its chunk is resent.
-            if (!queue.isEmpty() && queue.getFirst().chunk.sequenceNumber() == placement.sequenceNumber()) {
-                boolean wasInFlight = !chunksInFlight.isEmpty();
-                Batch.Chunk chunk = queue.removeFirst().chunk;
-                unplacedBytes -= chunk.length();
-                bytesInFlight -= wasInFlight ? chunk.length() : 0;
+            Batch.Chunk chunk = chunks.removePlacedChunk(placement.sequenceNumber());
+            if (chunk != null) {
                 committedPosition = Math.max(committedPosition, placement.firstPosition() + chunk.operationCount() - 1);
                 listener.onChunkPlaced(placement.sequenceNumber(), placement.firstPosition(), placement.timeMillis());
             }
         }
     }
 
-    private long sendReadRequest(Link link, long nowNanos) {
-        if (reads.isEmpty()) {
-            return Long.MAX_VALUE;
-        }
-        if (isReadInFlight) {
-            if (reads.getLast().requestId <= lastReadId) {
-                return Long.MAX_VALUE;
-            }
-            if (nowNanos - lastReadSendNanos < READ_INTERVAL_NANOS) {
-                return lastReadSendNanos + READ_INTERVAL_NANOS;
-            }
-        }
-        isReadInFlight = true;
-        lastReadSendNanos = nowNanos;
-        link.send(out.clear().writeByte(GatewayProtocol.READ_INDEX).writeVarint(++lastReadId));
-        return Long.MAX_VALUE;
-    }
-
     private void onReadPosition(long requestId, long position) {
-        isReadInFlight &= requestId < lastReadId;
         committedPosition = Math.max(committedPosition, position);
-        while (!reads.isEmpty() && reads.getFirst().requestId <= requestId) {
-            reads.removeFirst().onPosition.accept(position);
-        }
+        reads.completeRequests(requestId, position);
     }
 
     private void sendCommands(Link link) {

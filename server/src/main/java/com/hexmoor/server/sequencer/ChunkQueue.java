@@ -1,0 +1,113 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.Slice;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's chunks that the leader has not yet placed, in the order of their sequence numbers. */
+final class ChunkQueue {
+    private static final int MAX_CHUNKS_IN_FLIGHT = 512;
+    private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
+
+    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, long appendNanos) {}
+
+    private final long session;
+    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private final ArrayDeque<PendingChunk> chunksInFlight = new ArrayDeque<>();
+    private final ArrayDeque<PendingChunk> chunksToSend = new ArrayDeque<>();
+    private long nextSequenceNumber = 1;
+    private long lastSentSequenceNumber;
+    private long unplacedBytes;
+    private long bytesInFlight;
+
+    ChunkQueue(long session) {
+        this.session = session;
+    }
+
+    long appendChunk(int operationCount, byte[] records, int offset, int length, long nowNanos) {
+        if (operationCount <= 0 || length > SequencerClient.MAX_CHUNK_BYTES) {
+            throw new IllegalArgumentException(
+                    "chunk has operationCount=" + operationCount + " and length=" + length + " (maximum 256 KiB)");
+        }
+        byte[] copy = Arrays.copyOfRange(records, offset, offset + length);
+        var chunk = new Batch.Chunk(session, nextSequenceNumber, operationCount, copy, 0, length);
+        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), nowNanos));
+        unplacedBytes += length;
+        return nextSequenceNumber++;
+    }
+
+    long getLastSentSequenceNumber() {
+        return lastSentSequenceNumber;
+    }
+
+    void discardUnsentChunks() {
+        while (nextSequenceNumber - 1 > lastSentSequenceNumber) {
+            unplacedBytes -= chunksToSend.removeLast().chunk.length();
+            nextSequenceNumber--;
+        }
+    }
+
+    long getUnplacedBytes() {
+        return unplacedBytes;
+    }
+
+    long getUnplacedAgeNanos(long nowNanos) {
+        PendingChunk oldest = chunksInFlight.isEmpty() ? chunksToSend.peek() : chunksInFlight.peek();
+        return oldest == null ? 0 : nowNanos - oldest.appendNanos;
+    }
+
+    /** Makes the next send start again at the oldest chunk. */
+    void requeueChunksInFlight() {
+        while (!chunksInFlight.isEmpty()) {
+            chunksToSend.addFirst(chunksInFlight.removeLast());
+        }
+        bytesInFlight = 0;
+    }
+
+    void sendChunks(Link link, ByteWriter out) {
+        while (!chunksToSend.isEmpty()
+                && chunksInFlight.size() < MAX_CHUNKS_IN_FLIGHT
+                && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
+            chunksInFlight.add(chunksToSend.removeFirst());
+            Batch.Chunk chunk = chunksInFlight.getLast().chunk;
+            bytesInFlight += chunk.length();
+            lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
+            new SubmittedChunk(
+                            chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
+                    .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
+            link.send(out);
+        }
+    }
+
+    /** Returns null unless sequenceNumber is the oldest chunk's. Any other placement is a repeat, or is reported again when its chunk is resent. */
+    Batch.@Nullable Chunk removePlacedChunk(long sequenceNumber) {
+        boolean wasInFlight = !chunksInFlight.isEmpty();
+        ArrayDeque<PendingChunk> queue = wasInFlight ? chunksInFlight : chunksToSend;
+        if (queue.isEmpty() || queue.getFirst().chunk.sequenceNumber() != sequenceNumber) {
+            return null;
+        }
+        Batch.Chunk chunk = queue.removeFirst().chunk;
+        unplacedBytes -= chunk.length();
+        bytesInFlight -= wasInFlight ? chunk.length() : 0;
+        return chunk;
+    }
+
+    private BitSet findLedgers(Batch.Chunk chunk) {
+        var ledgers = new BitSet();
+        var batch = new Batch(LogCursor.START, LogCursor.START, 0, List.of(chunk));
+        Slice.visitRecords(batch, participants, (_, _, _, _, participantCount) -> {
+            for (int index = 0; index < participantCount; index++) {
+                ledgers.set(participants[index]);
+            }
+        });
+        return ledgers;
+    }
+}
