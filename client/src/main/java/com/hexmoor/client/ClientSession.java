@@ -130,7 +130,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (hasPendingCalls()) {
             boolean endsHold = isHolding && nowNanos - holdEndNanos >= 0;
             isHolding &= !endsHold;
-            leaveUselessGateway();
+            disconnectIfStalled();
             connector.onTick();
             sendWaitingCalls(endsHold);
         }
@@ -260,7 +260,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     /** A gateway that is cut off from the cluster still answers pings, so liveness alone does not detect it. */
-    private void leaveUselessGateway() {
+    private void disconnectIfStalled() {
         if (!connector.hasAlternative() || isHolding) {
             return;
         }

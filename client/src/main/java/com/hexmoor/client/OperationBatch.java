@@ -2,7 +2,6 @@ package com.hexmoor.client;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import java.util.Arrays;
 
@@ -29,12 +28,6 @@ public final class OperationBatch {
     /** Adds an operation whose ledgers are indexes of {@link HexmoorClient#getLedgers()}. */
     public void add(Operation operation, long tag) {
         SubmitFrame.writeOperation(items, operation);
-        addItem(items.getLength(), tag);
-    }
-
-    /** Adds an operation that {@link OperationCodec} has encoded. */
-    public void addEncoded(byte[] bytes, int offset, int length, long tag) {
-        SubmitFrame.writeEncodedOperation(items, bytes, offset, length);
         addItem(items.getLength(), tag);
     }
 

@@ -55,10 +55,6 @@ final class Timeline {
         }
     }
 
-    int countIntervals() {
-        return intervals.size();
-    }
-
     LatencyDistribution getInterval(int index) {
         while (intervals.size() <= index) {
             intervals.add(LatencyDistribution.createCompact());

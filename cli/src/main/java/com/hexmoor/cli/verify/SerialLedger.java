@@ -1,7 +1,6 @@
 package com.hexmoor.cli.verify;
 
 import java.math.BigInteger;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts of one ledger in a {@link SerialExecutor}. */
@@ -9,7 +8,7 @@ public final class SerialLedger {
     /** An account's current values; state is one of Operation's STATE constants. */
     public record Account(long balance, long overdraftLimit, int state) {}
 
-    private static final int KEY = 0;
+    // Field 0 of a record is its key.
     private static final int BALANCE = 1;
     private static final int OVERDRAFT_LIMIT = 2;
     private static final int STATE = 3;
@@ -41,11 +40,6 @@ public final class SerialLedger {
         accounts.forEachRecord(
                 record -> total[0] = total[0].add(BigInteger.valueOf(accounts.getField(record, BALANCE))));
         return total[0];
-    }
-
-    /** Passes every account number to action, in no particular order. */
-    public void forEachAccountNumber(LongConsumer action) {
-        accounts.forEachRecord(record -> action.accept(accounts.getField(record, KEY) & Long.MAX_VALUE));
     }
 
     void openAccount(long number, long openingBalance, long overdraftLimit, int state) {

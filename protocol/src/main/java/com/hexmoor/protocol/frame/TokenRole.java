@@ -14,10 +14,6 @@ public enum TokenRole {
         return ordinal();
     }
 
-    public boolean includesRole(TokenRole other) {
-        return compareTo(other) >= 0;
-    }
-
     public static TokenRole decode(ByteReader in) {
         int ordinal = in.readByte();
         if (ordinal >= values().length) {

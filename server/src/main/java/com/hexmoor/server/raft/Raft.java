@@ -199,7 +199,7 @@ public final class Raft {
         return Math.min(election.checkTimer(nowNanos), nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
     }
 
-    /** Adds one sentence for each thing that is wrong or that this node waits for. */
+    /** Adds one sentence for each fault, and each condition that this node waits for. */
     public void addProblems(List<String> problems) {
         restartRule.addProblems(problems);
         if (leader != null && !leader.hasHealthyQuorum()) {

@@ -125,7 +125,7 @@ class SequencerSimulationTest {
                     durableCursors[random.nextInt(8) == 0 ? EUR : USD] = group.publishedLog.getEnd();
                     reportDurable();
                 }
-                case 16, 17, 18 -> revive(sequencer);
+                case 16, 17, 18 -> restartSequencer(sequencer);
                 default -> healAll();
             }
         }
@@ -149,7 +149,7 @@ class SequencerSimulationTest {
                 case 3 -> disk.delete(path);
                 default -> disk.flipBit(path, random.nextInt(size), random.nextInt(8));
             }
-            revive(sequencer);
+            restartSequencer(sequencer);
         }
 
         private void reportDurable() {
@@ -170,7 +170,7 @@ class SequencerSimulationTest {
             }
         }
 
-        private void revive(int sequencer) {
+        private void restartSequencer(int sequencer) {
             SimulatedMachine machine = group.getMachine(sequencer);
             if (machine.getProcess() == null) {
                 group.start(sequencer);
@@ -183,7 +183,7 @@ class SequencerSimulationTest {
             group.cluster.getNetwork().heal();
             for (int sequencer = 0; sequencer < 3; sequencer++) {
                 group.getMachine(sequencer).getDisk().cancelPendingFaults();
-                revive(sequencer);
+                restartSequencer(sequencer);
             }
         }
 

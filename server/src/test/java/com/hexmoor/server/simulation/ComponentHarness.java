@@ -1,15 +1,12 @@
 package com.hexmoor.server.simulation;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.runtime.Link;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -23,7 +20,6 @@ public final class ComponentHarness {
     private final SimulatedCluster cluster;
     private final SimulatedMachine machine;
     private LongUnaryOperator work = _ -> Long.MAX_VALUE;
-    private BiConsumer<Link, ByteReader> messageHandler = (link, message) -> {};
 
     public ComponentHarness(long seed, Map<String, String> settings) {
         var node = new NodeConfig(0, "ledger-0", Role.LEDGER, 0, "localhost", 0, 0, 0, List.of(0));
@@ -60,11 +56,6 @@ public final class ComponentHarness {
         this.work = work;
     }
 
-    /** Sets the receiver of messages from {@link SimulatedNetwork#connectClient} links. */
-    public void setMessageHandler(BiConsumer<Link, ByteReader> messageHandler) {
-        this.messageHandler = messageHandler;
-    }
-
     public void runFor(long durationNanos) {
         requestWork();
         cluster.getScheduler().runFor(durationNanos);
@@ -99,7 +90,6 @@ public final class ComponentHarness {
     private void startProcess() {
         work = _ -> Long.MAX_VALUE;
         getDisk().cancelPendingFaults();
-        machine.start(runtime -> new ScriptedNode(
-                (link, message) -> messageHandler.accept(link, message), nowNanos -> work.applyAsLong(nowNanos)));
+        machine.start(runtime -> new ScriptedNode((_, _) -> {}, nowNanos -> work.applyAsLong(nowNanos)));
     }
 }

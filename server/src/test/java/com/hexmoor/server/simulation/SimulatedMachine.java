@@ -18,7 +18,6 @@ public final class SimulatedMachine {
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private Consumer<Throwable> failureHandler = this::reportFailure;
-    private int workerCount;
     private long memoryBytes = 4 << 20;
     private long taskDelayNanos = 300 * Scheduler.MICROSECOND;
     private long clockOffsetMillis;
@@ -66,8 +65,8 @@ public final class SimulatedMachine {
         if (process != null) {
             throw new IllegalStateException("node " + config.id() + " is already running");
         }
-        int drawnWorkerCount = cluster.getScheduler().getRandom().nextInt(1, MAX_WORKER_COUNT + 1);
-        process = new SimulatedProcess(cluster, this, workerCount == 0 ? drawnWorkerCount : workerCount);
+        int workerCount = cluster.getScheduler().getRandom().nextInt(1, MAX_WORKER_COUNT + 1);
+        process = new SimulatedProcess(cluster, this, workerCount);
         trace("start");
         process.start(nodeFactory);
     }
@@ -110,11 +109,6 @@ public final class SimulatedMachine {
     /** Sets what runs after an exception has stopped the process. By default, the test fails. */
     public void setFailureHandler(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-    }
-
-    /** Fixes the worker count of later processes. By default each draws its own, from 1 to 8. */
-    public void setWorkerCount(int workerCount) {
-        this.workerCount = workerCount;
     }
 
     public long getMemoryBytes() {

@@ -54,10 +54,6 @@ public final class ClientHistory {
         return observedPosition;
     }
 
-    public synchronized int getReadCount() {
-        return reads.size();
-    }
-
     boolean hasHiddenRetries() {
         return hasHiddenRetries;
     }

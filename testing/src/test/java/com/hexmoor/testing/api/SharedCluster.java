@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * One small cluster of real processes for all tests of a JVM, with the ledgers USD, EUR and GBP and two gateways. Tests
@@ -84,10 +85,8 @@ public final class SharedCluster {
         @Override
         public void run() {
             cluster.stop();
-            try (var paths = Files.walk(directory)) {
-                for (Path path : paths.toList().reversed()) {
-                    Files.delete(path);
-                }
+            try {
+                PathUtils.deleteDirectory(directory);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

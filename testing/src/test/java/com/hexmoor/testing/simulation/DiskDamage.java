@@ -29,7 +29,7 @@ final class DiskDamage {
     }
 
     /** Returns candidate if its data may be damaged now, and otherwise a machine whose data may. */
-    SimulatedMachine pickVictim(SimulatedMachine candidate) {
+    SimulatedMachine pickTarget(SimulatedMachine candidate) {
         List<SimulatedMachine> permitted = context.findMachines(this::isDamageable);
         List<SimulatedMachine> similar = permitted.stream()
                 .filter(machine ->

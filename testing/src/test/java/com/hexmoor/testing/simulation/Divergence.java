@@ -19,30 +19,30 @@ final class Divergence {
     private static final long OPENING_BALANCE = 0x1234_5678_9ABC_DEF0L;
 
     private final SimulationContext context;
-    private final SimulatedMachine victim;
+    private final SimulatedMachine target;
     private final byte[] encodedBalance =
             new ByteWriter().writeSignedVarint(OPENING_BALANCE).toByteArray();
     private boolean isAltered;
 
     Divergence(SimulationContext context) {
         this.context = context;
-        victim = context.getRandom()
+        target = context.getRandom()
                 .pickElement(context.findMachines(node -> !node.ledgers().isEmpty()));
     }
 
     /** Runs on an idle cluster until the replica starts its rebuild. */
     void runDivergence(Workload workload, Supervisor supervisor) {
-        supervisor.markDamaged(victim);
-        victim.getRunningProcess().setMessageInterceptor(this::alterMessage);
-        int ledger = context.getRandom().pickElement(victim.getConfig().ledgers());
+        supervisor.markDamaged(target);
+        target.getRunningProcess().setMessageInterceptor(this::alterMessage);
+        int ledger = context.getRandom().pickElement(target.getConfig().ledgers());
         workload.submitOperations(
                 workload.getAdmin(),
                 List.of(new AccountOpening(context.getLedgers().getCode(ledger), ACCOUNT, OPENING_BALANCE, 0)));
         context.requireProgress(
                 "a diverged replica rebuilds",
                 10 * SECOND,
-                () -> supervisor.hasRebuilt(victim),
-                () -> "victim=" + victim.getConfig().id() + ", isAltered=" + isAltered);
+                () -> supervisor.hasRebuilt(target),
+                () -> "target=" + target.getConfig().id() + ", isAltered=" + isAltered);
     }
 
     private void alterMessage(ByteReader message) {

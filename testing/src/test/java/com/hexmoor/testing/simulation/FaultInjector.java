@@ -149,20 +149,20 @@ final class FaultInjector {
                 scheduleRepair(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
             }
             case FAILED_FSYNC -> machine.getDisk().failNextSync();
-            case FAILED_FSYNC_KEEPING_CACHE -> damage.failSyncKeepingCache(damage.pickVictim(machine));
-            case EMPTY_DISK -> replaceDisk(damage.pickVictim(machine), new SimulatedDisk(random.source()));
+            case FAILED_FSYNC_KEEPING_CACHE -> damage.failSyncKeepingCache(damage.pickTarget(machine));
+            case EMPTY_DISK -> replaceDisk(damage.pickTarget(machine), new SimulatedDisk(random.source()));
             case OLD_DISK -> {
-                SimulatedMachine victim = damage.pickVictim(machine);
-                SimulatedDisk backup = victim.getDisk().copy();
+                SimulatedMachine target = damage.pickTarget(machine);
+                SimulatedDisk backup = target.getDisk().copy();
                 backup.losePower();
-                scheduleRepair(() -> replaceDisk(victim, backup));
+                scheduleRepair(() -> replaceDisk(target, backup));
             }
             case BIT_FLIP, TRUNCATED_FILE -> {
-                SimulatedMachine victim = damage.pickVictim(machine);
+                SimulatedMachine target = damage.pickTarget(machine);
                 if (fault == Fault.TRUNCATED_FILE || random.drawChance(0.5)) {
-                    restartMachine(victim, victim::crash);
+                    restartMachine(target, target::crash);
                 }
-                damage.corruptFile(victim, fault == Fault.BIT_FLIP);
+                damage.corruptFile(target, fault == Fault.BIT_FLIP);
             }
         }
     }

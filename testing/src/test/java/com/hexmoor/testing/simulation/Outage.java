@@ -45,12 +45,12 @@ final class Outage {
 
     /** Runs until the outage's checks have passed, with traffic scheduled for trafficNanos. The nodes stay down. */
     void runOutage(long trafficNanos) {
-        List<SimulatedMachine> victims = pickVictims();
+        List<SimulatedMachine> targets = pickTargets();
         long startNanos = random.source().nextLong(trafficNanos);
         long spreadNanos = random.drawLogUniform(1, 200 * MILLISECOND);
-        for (SimulatedMachine victim : victims) {
+        for (SimulatedMachine target : targets) {
             context.getScheduler()
-                    .schedule(startNanos + random.source().nextLong(spreadNanos), () -> stopMachine(victim));
+                    .schedule(startNanos + random.source().nextLong(spreadNanos), () -> stopMachine(target));
         }
         context.getScheduler().runFor(Math.max(trafficNanos, startNanos + spreadNanos) + 1);
         if (scenario != Scenario.LEDGER_LOST) {
@@ -63,7 +63,7 @@ final class Outage {
             requireRefusal();
         }
         if (scenario == Scenario.TWO_REPLICAS_LOST && random.drawChance(0.5)) {
-            eraseSurvivors(victims);
+            eraseSurvivors(targets);
         }
     }
 
@@ -71,7 +71,7 @@ final class Outage {
         return scenario != Scenario.ONE_REPLICA_PER_ZONE_LOST && scenario != Scenario.MINORITY_LOST;
     }
 
-    private List<SimulatedMachine> pickVictims() {
+    private List<SimulatedMachine> pickTargets() {
         List<Integer> zones = random.shuffleElements(List.of(0, 1, 2));
         int sequencerZone = random.drawInt(0, 2);
         int relayZone = random.drawInt(0, 2);
@@ -130,11 +130,11 @@ final class Outage {
     }
 
     /** Leaves the log as the only copy of what the two lost replicas missed, after time for it to be truncated. */
-    private void eraseSurvivors(List<SimulatedMachine> victims) {
+    private void eraseSurvivors(List<SimulatedMachine> targets) {
         workload.scheduleProbes(TRUNCATION_NANOS);
         context.getScheduler().runFor(TRUNCATION_NANOS);
         for (SimulatedMachine host : context.findMachines(node -> node.ledgers().contains(lostLedger))) {
-            if (!victims.contains(host)) {
+            if (!targets.contains(host)) {
                 damage.replaceDisk(host, new SimulatedDisk(random.source()));
             }
         }
