@@ -113,12 +113,12 @@ final class StalledLedgerScenario {
                 report.summarizeTimeline(AVOIDING_GAP, LEAD_SECONDS, LEAD_SECONDS + faultSeconds)
                         .getMax(),
                 FaultScenarios.MAX_GAP_MILLIS);
-        context.checkAtMost("memory growth, %", computeGrowthPercent(samples, Sample::residentBytes), 10);
+        context.checkAtMost("memory growth, %", computeGrowthPercent(samples, Sample::residentBytes), 2);
         // The log is dropped in whole segments, of which it has few.
         context.checkAtMost("log growth, %", computeGrowthPercent(samples, Sample::logBytes), 30);
     }
 
-    /** Compares the peak of the last three samples with the peak of the earlier ones; linear growth gives 43%. */
+    /** Compares the peak of the last three samples with the peak of the earlier ones. */
     private static double computeGrowthPercent(List<Sample> samples, ToDoubleFunction<Sample> value) {
         int splitIndex = samples.size() - 3;
         double earlierPeak =
