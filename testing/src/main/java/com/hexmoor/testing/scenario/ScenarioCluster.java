@@ -167,6 +167,8 @@ final class ScenarioCluster implements AutoCloseable {
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 arguments.startsWith("bench") ? "-XX:+UseZGC" : "-XX:+UseG1GC",
                 "-XX:MaxRAMPercentage=50",
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
