@@ -43,7 +43,7 @@ coverage of the node packages, and read what was never reached.
 | After all three sequencers lost their disks, clients got `committed` for transfers that never ran: the gateway fetched the old log's outcomes at the new log's positions | Coverage showed that no seed reached the refusal of a contradicting log. `LostLogTest` was written for that branch. |
 | A gateway stayed without any relay for good: its predecessor's delayed subscription replaced its own, and the replaced link stayed open | Seed 20556 at commit 1a637c3 |
 | A replica that had caught up kept reporting that it could not, after a late reply from a sequencer | Seeds 8617 and 22239 at that commit |
-| One bit flip halted the log: the new leader could not read a segment that its followers needed, and they would not supply their copy because they did not know it was committed. The leader now stops after 5 s, and its restart discards the damage. | Seed 302 at commit 42faf6f |
+| One bit flip halted the log: the new leader could not read a segment that its followers needed, and they would not supply their copy because they did not know it was committed. Stopping such a leader after 5 s fixed that seed, but not damage in the middle of a segment: a follower's shorter copy kept resetting the timer. The leader now skips an unreadable entry, and the follower's consistency check decides. | Seed 302 at commit 42faf6f, and then a scripted case in `SequencerStorageTest` |
 
 Four more of the 30,000 seeds at commit 1a637c3 missed a progress deadline, and remain open. Seeds 13695, 21455 and 21523
 draw a relay window of 32 positions and pass with 4,096: operations outside the window are finished by direct repair,

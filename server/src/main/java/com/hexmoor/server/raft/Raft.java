@@ -10,7 +10,6 @@ import com.hexmoor.server.raft.RaftMessage.TimeoutNow;
 import com.hexmoor.server.raft.RaftMessage.VoteReply;
 import com.hexmoor.server.raft.RaftMessage.VoteRequest;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
     /** Message types up to this one belong to the group. */
     public static final int LAST_MESSAGE_TYPE = 19;
-
-    private static final long DAMAGE_TIMEOUT_NANOS = 5_000_000_000L;
 
     /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
     @FunctionalInterface
@@ -43,7 +40,6 @@ public final class Raft {
     private final Election election;
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
-    private long lastUnblockedNanos;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
 
@@ -168,12 +164,10 @@ public final class Raft {
             // The votes prove that this log has every committed entry.
             restartRule.onCaughtUp();
             leader = new Leader(state, readQueue);
-            lastUnblockedNanos = state.runtime.getNanoTime();
             state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
         }
         if (leader != null) {
             leader.advanceCommitIndex();
-            stopIfBlockedByDamage(leader);
             if (leader.hasLostQuorum()) {
                 stepDown("no reply from a majority");
                 election.postpone();
@@ -213,20 +207,6 @@ public final class Raft {
         for (IndexRange damaged : repair.findDamagedSegments()) {
             problems.add(
                     "The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
-        }
-    }
-
-    /**
-     * Followers may need a damaged segment from the leader while they cannot supply it, not knowing that it is
-     * committed. A restart ends that wait: recovery discards the damage, and the next election finds an intact log.
-     */
-    private void stopIfBlockedByDamage(Leader currentLeader) {
-        long nowNanos = state.runtime.getNanoTime();
-        if (currentLeader.hasHealthyQuorum() || repair.findDamagedSegments().isEmpty()) {
-            lastUnblockedNanos = nowNanos;
-        } else if (nowNanos - lastUnblockedNanos > DAMAGE_TIMEOUT_NANOS) {
-            throw new CorruptDataException("no peer supplies the damaged log segment at index="
-                    + repair.findDamagedSegments().getFirst().fromIndex() + "; restart this sequencer");
         }
     }
 

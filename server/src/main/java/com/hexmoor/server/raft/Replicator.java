@@ -129,6 +129,11 @@ final class Replicator {
                 isReading = false;
                 nextReadNanos = result.isEmpty() ? state.runtime.getNanoTime() + READ_RETRY_NANOS : 0;
                 loadedEntries = readStream == stream ? result.orElse(List.of()) : List.of();
+                if (result.isEmpty() && readStream == stream) {
+                    // A follower may have the unreadable entry without knowing that it is committed, and then supplies
+                    // no copy. Assuming that it has the entry is safe, because it otherwise rejects the next append.
+                    sentIndex = fromIndex;
+                }
             });
         }
         return entries;

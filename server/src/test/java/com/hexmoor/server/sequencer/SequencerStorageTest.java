@@ -6,13 +6,16 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.Slice;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Retention, slices, damaged files and full disks. */
@@ -94,6 +97,30 @@ class SequencerStorageTest {
         group.checkSlices(0, USD, LogCursor.START);
     }
 
+    /** The restarted followers have the damaged entry, but do not know that it is committed and so supply no copy. */
+    @Test
+    void continuesWhenLeaderCannotReadTheLastCommittedEntry() {
+        group = new SequencerGroup(1, Map.of("log_cache_bytes", "0", "log_segment_bytes", "100000"));
+        group.commitChunks(USD, 5);
+        group.checkAcknowledgements();
+        int leader = group.findLeader();
+        int[] followers = {(leader + 1) % 3, (leader + 2) % 3};
+        SimulatedDisk disk = group.getMachine(leader).getDisk();
+        String segment = group.listSegments(leader).getLast();
+        disk.flipBit(segment, findLastNonZeroOffset(disk, segment), 3);
+        Arrays.stream(followers).forEach(follower -> group.getMachine(follower).pause());
+        group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, 5));
+        group.scheduler.runFor(SECOND / 10);
+        Arrays.stream(followers).forEach(follower -> group.getMachine(follower).crash());
+        Arrays.stream(followers).forEach(group::start);
+
+        group.checkAcknowledgements();
+        group.waitUntil(
+                "the segment is repaired",
+                () -> group.getStatus(leader).problems().isEmpty());
+        group.checkSlices(leader, USD, LogCursor.START);
+    }
+
     @Test
     void survivesPowerLossWithDifferentOldSegmentDamagedOnEveryDisk() {
         group.commitChunks(USD, 80);
@@ -155,6 +182,17 @@ class SequencerStorageTest {
                 })
                 .hasStackTraceContaining("belongs to cluster " + new UUID(1, 1));
         assertThat(disk.listPaths()).isEqualTo(paths);
+    }
+
+    private static int findLastNonZeroOffset(SimulatedDisk disk, String path) {
+        var bytes = new byte[disk.getSize(path)];
+        try (DiskFile file = disk.open(path)) {
+            file.read(0, bytes, 0, bytes.length);
+        }
+        return IntStream.range(0, bytes.length)
+                .filter(offset -> bytes[offset] != 0)
+                .max()
+                .orElseThrow();
     }
 
     private void reportAllDurable(int ledger, int zoneCount) {
