@@ -101,11 +101,12 @@ final class SettingRules {
     private static String findClosestName(String unknownName) {
         return Collections.max(
                 getNames(),
-                Comparator.comparingLong(name -> Stream.iterate(1, length -> length + 1)
-                        .limit(name.length())
-                        .filter(length -> unknownName.startsWith(name.substring(0, length))
-                                || unknownName.endsWith(name.substring(name.length() - length)))
-                        .count()));
+                Comparator.<String>comparingLong(name -> Stream.iterate(1, length -> length + 1)
+                                .limit(name.length())
+                                .filter(length -> unknownName.startsWith(name.substring(0, length))
+                                        || unknownName.endsWith(name.substring(name.length() - length)))
+                                .count())
+                        .thenComparingInt(name -> -name.length()));
     }
 
     private static void addChoice(String name, String... choices) {

@@ -26,6 +26,7 @@ class SettingsTest {
             value = {
                 "checkpoint_interval_ms | 5   | the closest name is checkpoint_interval_millis",
                 "shceduling             | locks | the closest name is scheduling",
+                "wrokers                | 2    | the closest name is workers",
                 "scheduling             | lock | must be one of deferred, bounds, locks",
                 "relay_evaluation       | false | must be one of on, off",
                 "workers                | 0    | must be an integer from 1 to 8",
