@@ -74,6 +74,8 @@ final class SettingRules {
         addRange("hash_range_bits", 1, 40);
         addRange("history_fetch_bytes", 1, 16 << 20);
         addRange("history_page_bytes", 1, 256 << 10);
+        addRange("history_scrub_bytes_per_second", 0, MAX_LONG);
+        addRange("history_scrub_pause_millis", 1, MAX_INT);
         addRange("history_segment_bytes", 1, 1 << 30);
         addRange("id_buffer_entries", 1, 1 << 26);
     }

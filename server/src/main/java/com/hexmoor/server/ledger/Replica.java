@@ -15,6 +15,7 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.HistoryScrubber;
 import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -37,6 +38,7 @@ final class Replica implements ReplicaView {
     final CatchUp catchUp;
     final OutcomeRepair repair;
     final Checkpointer checkpointer;
+    final HistoryScrubber scrubber;
     final ReplicaQueries queries;
 
     private final NodeRuntime runtime;
@@ -90,6 +92,7 @@ final class Replica implements ReplicaView {
         catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
         repair = new OutcomeRepair(runtime, ledger, executor, history, peers, siblings);
         checkpointer = new Checkpointer(runtime, executor, history, idIndex, checkpoints);
+        scrubber = new HistoryScrubber(runtime, history);
         queries = new ReplicaQueries(runtime, this, queryQueues);
     }
 
@@ -117,6 +120,7 @@ final class Replica implements ReplicaView {
         deadline = Math.min(deadline, Math.min(advanceCaptures(nowNanos), repair.doWork(nowNanos)));
         if (!isRecovering() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
+            deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
     }

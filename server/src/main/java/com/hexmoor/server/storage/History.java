@@ -233,6 +233,14 @@ public final class History {
         executeInBackground(queue, () -> result.add(reader.apply(scanner)), () -> onRead.accept(result.getFirst()));
     }
 
+    <T> void scan(Function<HistoryScanner, T> reader, Consumer<T> onRead) {
+        scan(readQueue, reader, onRead);
+    }
+
+    long getMarkLocation() {
+        return markLocation;
+    }
+
     /** Starts due writes and syncs, and returns when to call again. */
     public long doWork(long nowNanos) {
         CorruptDataException found = corruption;

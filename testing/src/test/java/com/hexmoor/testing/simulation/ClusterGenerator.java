@@ -63,6 +63,7 @@ final class ClusterGenerator {
         drawSetting("id_buffer_entries", 4, 256);
         drawSetting("hash_range_bits", 3, 8);
         drawSetting("history_fetch_bytes", 200, 50_000);
+        drawSetting("history_scrub_pause_millis", 200, 10_000);
         drawSetting("scan_step_slots", 4, 4096);
         drawSetting("max_inbox_bytes", 2000, 1 << 20);
         drawSetting("relay_message_interval_micros", 10, 2000);
