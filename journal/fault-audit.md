@@ -37,7 +37,7 @@ The dependency graph and the relay's evaluation were exercised but not read.
 | Assumption | Finding |
 |---|---|
 | `force(false)` is fdatasync, and covers the size | Used for data; directories use `force(true)` |
-| A creation or rename is durable only after its directory's fsync | Followed. One gap: a process killed between `mkdir` and the parent's fsync leaves a directory that the next process does not sync. It matters only if the power fails before the kernel writes it back, and then costs that replica a rebuild. |
+| A creation or rename is durable only after its directory's fsync | Followed. One gap, now closed: a process killed between `mkdir` and the parent's fsync left a directory that the next process did not sync. Each process now syncs a directory's parent at its first use. |
 | A failed fsync cannot be retried | The process stops. A restart without a reboot can still read the cached pages, so that disk counts as damaged. |
 | Positional reads and writes may be short | Both loop |
 | Netty's default host name check | Stated explicitly on both sides: on for clients; off between nodes, which compare the certificate's subject before sending |

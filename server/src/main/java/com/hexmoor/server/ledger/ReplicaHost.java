@@ -146,7 +146,10 @@ final class ReplicaHost {
         register(
                 "repair_rounds_total", "Rounds of direct requests for outcomes.", () -> replica.repair.getRoundCount());
         register("checkpoints_total", "Checkpoints completed.", () -> replica.checkpointer.getCompletedCount());
-        register("scrubs_total", "Complete verifications of the history.", () -> replica.scrubber.getCompletedPassCount());
+        register(
+                "scrubs_total",
+                "Complete verifications of the history.",
+                () -> replica.scrubber.getCompletedPassCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> rebuildCount);
         register("inbox_bytes", "Received input that is not yet executed.", () -> replica.inbox.getByteCount());
         register(

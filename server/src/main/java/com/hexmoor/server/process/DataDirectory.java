@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
         T run() throws IOException;
     }
 
+    private final Set<Path> durableDirectories = new HashSet<>();
     private final Path root;
     private final FileChannel marker;
     private final FileStore store;
@@ -158,11 +161,18 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** Synchronized, so that no thread uses a directory that another has created but not yet made durable. */
     private synchronized void createDirectories(Path directory) throws IOException {
         Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
+        if (parent == null) {
+            return;
+        }
+        if (!Files.isDirectory(directory)) {
             createDirectories(parent);
             Files.createDirectories(directory);
             forceDirectory(parent);
+        } else if (!durableDirectories.contains(directory) && Files.isWritable(parent) && Files.isReadable(parent)) {
+            // An earlier process may have been killed between its mkdir and the parent's fsync.
+            forceDirectory(parent);
         }
+        durableDirectories.add(directory);
     }
 
     private static void forceDirectory(Path directory) throws IOException {

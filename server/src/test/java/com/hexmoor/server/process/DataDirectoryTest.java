@@ -7,9 +7,12 @@ import com.hexmoor.server.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.UUID;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +49,25 @@ class DataDirectoryTest {
             assertThat(file.read(5, target, 0, target.length)).isEqualTo(content.length);
             assertThat(Arrays.mismatch(content, target)).isEqualTo(content.length);
         }
+    }
+
+    @Test
+    void syncsTheParentOfAnExistingDirectoryOnce() throws IOException {
+        open(CLUSTER_ID, "a").close();
+        Path parent = Files.createDirectories(root.resolve("data/USD/history")).getParent();
+        Path events = root.resolve("events.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.start();
+            try (DataDirectory disk = open(CLUSTER_ID, "a")) {
+                disk.open("USD/history/1").close();
+                disk.open("USD/history/2").close();
+            }
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events))
+                .extracting(event -> event.getString("path"))
+                .containsOnlyOnce(root.toString(), String.valueOf(parent));
     }
 
     @Test
