@@ -18,7 +18,7 @@ The first guess was G1 everywhere, on the grounds that hot paths allocate little
 | G1 | 890,000 |
 | ZGC | 750,000 |
 
-Ledger nodes, standbys and relays therefore use Parallel; sequencers and gateways use G1. G1's goal of 10 ms did not hold on a machine with a load average above 50: 56 young collections of a small cluster took 43 ms at p50 and 113 ms at most, while the nodes were warming up.
+Ledger nodes, standbys and relays therefore moved to Parallel, and later to Serial with pretenuring, while sequencers and gateways moved from G1 to ZGC; [cluster-latency.md](cluster-latency.md) has those measurements. G1's goal of 10 ms did not hold on a machine with a load average above 50: 56 young collections of a small cluster took 43 ms at p50 and 113 ms at most, while the nodes were warming up.
 
 ## Start-up
 

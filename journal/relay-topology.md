@@ -26,4 +26,5 @@ leg, with long walks on hot accounts. Reads pass through the relay anyway, so th
 position and they execute in the stream. Only a sibling in another zone can be ahead of that position; it subtracts the
 few later transfers, read from its history.
 
-**The tick** is 50 us for each message of the previous tick, and at least 0.5 ms; an idle relay sends at once.
+**The tick** is in proportion to the messages of the previous tick, and an idle relay sends at once. The constants, the
+merging of reads and the slicing thread came from the measurements in [cluster-latency.md](cluster-latency.md).

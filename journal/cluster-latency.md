@@ -1,0 +1,74 @@
+# Throughput and latency on real machines
+
+**Problem.** The aim was 2,000,000 transfers/s of `clearing` at p99 <= 50 ms. The first run on real machines held
+200,000/s at p99 40 ms, and shed load at 1,000,000/s.
+
+**Set-up.** Virtual machines (AMD EPYC, 4 GiB a core) whose traffic passes through a user-space tunnel, with an idle
+round trip of about 3 ms. The *small cluster* has 49 machines, with 12 ledger nodes a zone; the *reference cluster* has
+120 ledger machines. Each figure below is one run of 10 to 15 s. Hosts were shared: steal time on a sequencer or relay
+ranged from 0 to 130% of a core, and two machines of one size differed twofold. Only the large steps are beyond that
+noise, and no step was timed alternately, because the effects exist only on these machines.
+
+## Roofline at 2,000,000/s
+
+| Stage | Work | Limit on these machines | Share needed |
+|---|---|---|---|
+| Gateway | 0.75 us a transfer on its node thread | 6 gateways | 25% |
+| Leader | 37 B a transfer, three copies: 222 MB/s | about 450 MB/s out of a machine; one stream 50 to 210 MB/s | 50%; 35 to 150% |
+| Sequencer disk | 74 MB/s | 290 MB/s or more into recycled segments | 25% |
+| Relay thread | 0.3 us a transfer | one thread | 60% |
+| Relay output | 70 B a transfer to the zone and a third of that to standbys: 200 MB/s | about 450 MB/s | 45% |
+| USD replica | 840,000 operations/s; 1.0 to 1.3 us inline, 0.7 us of node thread with three workers | one node thread | 60 to 110% |
+| USD history | 55 MB/s into new blocks | 100 to 160 MB/s | 35 to 55% |
+
+No stage is at its limit, but a transfer crosses nine hops, and a tail of 50 ms leaves each little queueing.
+
+## Steps, on the small cluster at 1,000,000/s
+
+| Change | Evidence | Its own effect |
+|---|---|---|
+| Start | | p50 39 ms, p99 193 ms, 0.5% refused |
+| Merge passing reads on the relay instead of forwarding each to every participant; varints without branches | Publications were 62% of the relay's thread, at 0.75 us a transfer | Publications 28%; the thread went from 71-86% to 56-69% busy |
+| ZGC on sequencers and gateways (same run) | G1 paused the leader for 60 to 90 ms every 2 s, copying its log cache | No pause above 1 ms; p50 30 ms with the row above |
+| Reads stay on the fed replica; repair only when the oldest operation is stuck; tick from 50 to 100 us a message; half the I/O threads | Late reads were 11% of USD's thread and caused 200 ms collections; waking I/O threads was 20% of the relay's | No refusals; p50 35 ms, p99 63 to 85 ms |
+| Compact graph ([graph-layout.md](graph-layout.md)); Serial collector with pretenuring | USD took 1.5 us an operation; all three replicas paused 130 to 200 ms together, promoting filter pages | 1.0 us; p50 29 to 32 ms, p99 57 to 142 ms |
+| **Reno instead of the system's BBR on our sockets** | Nothing was busy, yet the sockets' round trips were 4 to 30 ms | **p50 20 ms, p99 37 ms** |
+
+At 2,000,000/s offered the small cluster then acknowledged 1,780,000 to 1,830,000/s at p50 57 to 60 ms and refused the
+rest. Slicing was 39% of the relay's thread, so it moved to a background thread: the busiest relay went from 90% to 69%
+and p50 to 34 ms, but throughput stayed at 1,770,000/s. Two standby machines could not keep up, and their catch-up took
+30% of a core from USD's first replica.
+
+## On the reference cluster
+
+| Offered | p50 | p99 | Note |
+|---|---|---|---|
+| 500,000/s | 19-21 ms | 37-42 ms | |
+| 800,000/s | 22-25 ms | 43-65 ms | by load generator; one had a slow path |
+| 1,000,000/s | 23-30 ms | 48-87 ms | |
+| 1,500,000/s | 33-42 ms | 90 ms at best | 1.5 to 5% refused |
+
+At 1,500,000/s no node thread but one slow USD machine's was above 60%. Sequencing took about 10 ms (the oldest unplaced
+chunk was 5 ms old on average), and no fsync exceeded 15 ms. The round trip from a relay to its replicas was 5 to 14 ms,
+because each tick's 700 KB queues in the tunnel. The limit that binds is therefore queueing in the network, summed over
+the hops, and not CPU or the single sequencer group. For that reason we did not build separate replication of chunks.
+
+| Tried at 1,500,000/s | Result |
+|---|---|
+| Touching the heap at start, and a tick of 60 us a message | Collections fell from up to 374 ms to 16 ms; p50 and p99 did not change. Not adopted, since it slows a restart. |
+| Replacing the slow USD machine | The new one was as slow. |
+| Moving the leader off a host with 89% steal | p50 from 40 to 34 ms. |
+
+## Wrong guesses
+
+- The relay was estimated at 80 ns a transfer and measured at 750. On these machines a cache miss costs over 100 ns, a
+  thread wake-up about 25 us, and the first touch of memory 4 ms a megabyte.
+- Object pools were meant to avoid the collector. Relinking pooled objects paid G1's barrier and halved the replica.
+- Pretenuring fixed one pause and caused another: 4 MiB catch-up replies became old garbage. They now reuse a buffer.
+- More machines were expected to be faster. Twelve ledger nodes a zone gave a shorter tick and a lower p99 than forty.
+
+## What we would try next
+
+An FX record goes whole to each participant, which is 45 of the relay's 70 bytes a transfer. Sending only the local legs
+and a digest would halve that, but the id check could then no longer compare stored records. Two relays a zone, each
+with half the ledgers, would halve each burst at the cost of one more hop for FX.
