@@ -42,8 +42,13 @@ The dependency graph and the relay's evaluation were exercised but not read.
 | Positional reads and writes may be short | Both loop |
 | Netty's default host name check | Stated explicitly on both sides: on for clients; off between nodes, which compare the certificate's subject before sending |
 
-Three limits were missing from the documents and are now in `docs/guarantees.md`: account hashes are rarely comparable
-under steady load, old history is never scrubbed, and a forward clock jump on a leader holds batch time ahead.
+The reading also found three limits. One remains, and is in `docs/guarantees.md`: a forward clock jump on a leader holds
+batch time ahead. The other two are closed:
+
+| Limit | Fix | Rejected |
+|---|---|---|
+| Old history was never verified | A scrub at 4 MiB/s a node. It also checks outcomes, which are outside the checksum. | A stored cursor, which needs a new file; a random first segment covers the history across restarts |
+| Account hashes were comparable only with nothing undecided | A replica splits its input before the first operation of each hash range, takes the tables' hash, and corrects the terms of the queued accounts through balance reads. An operation costs one comparison. | Summing weight times amount for each range, which costs a multiplication and a lookup for each leg |
 
 ## Wrong guesses
 

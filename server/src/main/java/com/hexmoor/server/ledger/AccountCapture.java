@@ -20,9 +20,7 @@ final class AccountCapture {
         this.onCaptured = onCaptured;
         position = executor.getCursor().position();
         var queuedAccounts = new LongHashSet();
-        executor.accounts
-                .getQueuePools()
-                .forEach(pool -> pool.visitQueues(queue -> queuedAccounts.add(queue.getAccount())));
+        executor.accounts.listQueuedAccounts().forEachOrderedLong(queuedAccounts::add);
         waitingCount = queuedAccounts.size();
         queuedAccounts.forEachLong(account -> executor.accounts
                 .getShard(account)

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.agrona.collections.LongArrayList;
 
 /** A ledger's accounts, split into one shard for each worker. */
 final class Accounts {
@@ -28,6 +29,12 @@ final class Accounts {
 
     List<QueuePool> getQueuePools() {
         return Arrays.stream(shards).map(shard -> shard.queues).toList();
+    }
+
+    LongArrayList listQueuedAccounts() {
+        var numbers = new LongArrayList();
+        getQueuePools().forEach(pool -> pool.visitQueues(queue -> numbers.addLong(queue.getAccount())));
+        return numbers;
     }
 
     /** Returns the hash of the tables, which is the hash of the accounts when none has a queue. */

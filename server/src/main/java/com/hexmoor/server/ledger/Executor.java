@@ -21,6 +21,7 @@ import java.util.Arrays;
 /** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
 final class Executor {
     final Accounts accounts;
+    final AccountHash accountHash;
     final Decider decider;
     final DependencyGraph graph;
     final ChainPublisher publisher;
@@ -41,6 +42,7 @@ final class Executor {
     private LogCursor cursor = LogCursor.START;
     private long markedPosition;
     private long lastOperationPosition;
+    private long nextHashPosition;
 
     Executor(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
         Settings settings = runtime.getCluster().settings();
@@ -48,8 +50,10 @@ final class Executor {
         this.accounts = accounts;
         this.history = history;
         idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
-        decider =
-                new Decider(history, accounts.getQueuePools(), new OutcomeHash(settings.getInt("hash_range_bits", 20)));
+        int hashRangeBits = settings.getInt("hash_range_bits", 20);
+        accountHash = new AccountHash(accounts, hashRangeBits);
+        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
+        decider = new Decider(history, accounts.getQueuePools(), new OutcomeHash(hashRangeBits));
         graph = decider.graph;
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
@@ -95,6 +99,7 @@ final class Executor {
                 timeMillis = items.readVarint();
             } else {
                 position += positionDelta;
+                hashAccountsIfDue(position);
                 int length = items.readCount();
                 input.addOperation(
                         position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
@@ -119,6 +124,7 @@ final class Executor {
             if (record.isMark()) {
                 end = record.getCursor();
             } else {
+                hashAccountsIfDue(record.position);
                 long location = input.inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
                 input.addOperation(
                         record.position,
@@ -166,6 +172,7 @@ final class Executor {
         cursor = LogCursor.decode(in);
         markedPosition = cursor.position();
         lastOperationPosition = cursor.position();
+        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         decider.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
@@ -207,7 +214,17 @@ final class Executor {
         }
     }
 
-    private void finishInput(LogCursor end) {
+    /** Replicas see different slice boundaries, so the input is split before the first operation of each hash range. */
+    private void hashAccountsIfDue(long position) {
+        if (position >= nextHashPosition) {
+            runInput();
+            graph.drain();
+            accountHash.startCapture(position);
+            nextHashPosition = accountHash.getNextRangeStart(position);
+        }
+    }
+
+    private void runInput() {
         if (input.count > 0) {
             lastOperationPosition = input.positions[input.count - 1];
             if (canUseWorkers() && input.count >= parallelThreshold) {
@@ -215,7 +232,12 @@ final class Executor {
             } else {
                 runner.runInline();
             }
+            input.count = 0;
         }
+    }
+
+    private void finishInput(LogCursor end) {
+        runInput();
         cursor = end;
         if (input.inHistory) {
             markedPosition = end.position();

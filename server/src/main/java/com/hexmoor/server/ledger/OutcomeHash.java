@@ -43,7 +43,7 @@ final class OutcomeHash {
         while (!openRanges.isEmpty() && openRanges.firstKey() < firstOpenRange) {
             closedSum += openRanges.pollFirstEntry().getValue();
         }
-        return new ReplicaReport.Hash(firstOpenRange << rangeShift, false, closedSum);
+        return new ReplicaReport.Hash(firstOpenRange << rangeShift, ReplicaReport.Scope.OUTCOMES, closedSum);
     }
 
     void encode(ByteWriter out) {

@@ -149,7 +149,12 @@ final class Replica implements ReplicaView {
         var hashes = new ArrayList<ReplicaReport.Hash>();
         hashes.add(executor.decider.outcomeHash.closeRanges(executor.getDecidedPosition()));
         if (executor.graph.getUndecidedCount() == 0) {
-            hashes.add(new ReplicaReport.Hash(getExecutedPosition(), true, executor.getStateHash()));
+            hashes.add(new ReplicaReport.Hash(
+                    getExecutedPosition(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, executor.getStateHash()));
+        }
+        ReplicaReport.Hash accountHash = executor.accountHash.getCompleted();
+        if (accountHash != null) {
+            hashes.add(accountHash);
         }
         return new ReplicaReport(
                 getExecutedPosition(),

@@ -136,8 +136,7 @@ final class LedgerMonitor {
         var values = new ArrayList<Long>();
         for (ReplicaPeer replica : replicas) {
             replica.recentHashes.stream()
-                    .filter(other ->
-                            other.position() == hash.position() && other.coversAccounts() == hash.coversAccounts())
+                    .filter(other -> other.position() == hash.position() && other.scope() == hash.scope())
                     .reduce((earlier, later) -> later)
                     .ifPresent(other -> {
                         holders.add(replica);

@@ -193,6 +193,17 @@ public final class AccountTable {
         return paddedHash[HASH_INDEX];
     }
 
+    /** Returns the term of one account in {@link #getHash()}. */
+    public long getHash(long slot) {
+        return hashRecord(getRecords(slot), (int) slot);
+    }
+
+    /** Returns the term that an account with these values has in {@link #getHash()}. */
+    public static long hashValues(long number, long balance, long overdraftLimit, int state) {
+        long weight = getBalanceWeight(~number);
+        return weight * balance + hashAccount((weight + overdraftLimit) * (2L * state + 1));
+    }
+
     /** Declares the current content checkpointed, so that the next increment omits what was just loaded. */
     public void markCheckpointed() {
         checkpointEpoch = ++epoch;
@@ -382,8 +393,10 @@ public final class AccountTable {
     }
 
     private static long hashRecord(long[] records, int offset) {
-        long weight = getBalanceWeight(records[offset + KEY]);
-        long terms = (weight + records[offset + LIMIT]) * (2L * decodeState(records[offset + METADATA]) + 1);
-        return weight * records[offset + BALANCE] + hashAccount(terms);
+        return hashValues(
+                ~records[offset + KEY],
+                records[offset + BALANCE],
+                records[offset + LIMIT],
+                decodeState(records[offset + METADATA]));
     }
 }

@@ -2,6 +2,7 @@ package com.hexmoor.server.wire;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +14,24 @@ import java.util.List;
  */
 public record ReplicaReport(
         long executedPosition, boolean serving, boolean saturated, List<Long> saturatedAccounts, List<Hash> hashes) {
-    /** A hash that every replica of the ledger has at position: of its outcomes, and perhaps of its accounts too. */
-    public record Hash(long position, boolean coversAccounts, long value) {}
+    /** What a hash covers. The ordinal is its encoding. */
+    public enum Scope {
+        OUTCOMES,
+        OUTCOMES_AND_ACCOUNTS,
+        ACCOUNTS
+    }
 
+    /** A hash that every replica of the ledger has at position. */
+    public record Hash(long position, Scope scope, long value) {}
+
+    @SuppressWarnings("EnumOrdinal") // Scope documents it as the encoding.
     public void encode(ByteWriter out) {
         out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
         out.writeVarint(saturatedAccounts.size());
         saturatedAccounts.forEach(out::writeVarint);
         out.writeVarint(hashes.size());
         hashes.forEach(hash ->
-                out.writeVarint(hash.position).writeBoolean(hash.coversAccounts).writeLong(hash.value));
+                out.writeVarint(hash.position).writeByte(hash.scope.ordinal()).writeLong(hash.value));
     }
 
     public static ReplicaReport decode(ByteReader in) {
@@ -32,8 +41,17 @@ public record ReplicaReport(
             report.saturatedAccounts.add(in.readVarint());
         }
         for (int count = in.readCount(); count > 0; count--) {
-            report.hashes.add(new Hash(in.readVarint(), in.readBoolean(), in.readLong()));
+            report.hashes.add(new Hash(in.readVarint(), readScope(in), in.readLong()));
         }
         return report;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static Scope readScope(ByteReader in) {
+        int ordinal = in.readByte();
+        if (ordinal >= Scope.values().length) {
+            throw new MalformedDataException("unknown hash scope=" + ordinal);
+        }
+        return Scope.values()[ordinal];
     }
 }

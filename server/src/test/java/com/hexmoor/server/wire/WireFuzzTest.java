@@ -29,7 +29,8 @@ class WireFuzzTest {
         results.addChainLink(5, 1, 2, 3, 0, Outcome.INSUFFICIENT_FUNDS, 0, Long.MAX_VALUE);
         results.addChainEnd(1);
         var health = new ClusterHealth(9, List.of(new ClusterHealth.Ledger(true, 3, false, List.of(5L), List.of(8))));
-        var report = new ReplicaReport(9, true, false, List.of(5L), List.of(new ReplicaReport.Hash(9, true, 77)));
+        var report = new ReplicaReport(
+                9, true, false, List.of(5L), List.of(new ReplicaReport.Hash(9, ReplicaReport.Scope.ACCOUNTS, 77)));
         return Stream.<Consumer<ByteWriter>>of(
                         out -> batch.encode(out.writeByte(MessageType.BATCHES)),
                         out -> results.copyTo(out.writeByte(MessageType.RESULTS)),
