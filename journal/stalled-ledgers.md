@@ -32,8 +32,21 @@ the threshold, so the leak limits itself. The rule uses the existing list of sat
 **Cost.** A debit that the bounds would have settled can be refused as `overloaded`: 0.6% of the transfers that avoid EUR
 in the second run.
 
+**Ten minutes.** With 30 million accounts, the waiting transfers on USD went from 12,270 to 19,884, the other transfers
+kept 99.5% of their rate or more after the first second, and the log stayed at 160 MiB. Resident memory did not level
+off: the sum over the 23 running nodes grew steadily from 18.3 to 26.2 GiB. The few waiting transfers cannot explain
+that. The likely cause is id indexes and heaps growing toward their budgets, but we ran no control without the fault.
+The first check allowed 10% of growth in the last three minutes and passed this run, so it now allows 2%.
+
 ## A stopping gateway
 
 A rolling restart refused 8.4% of 50,000 transfers a second, with a gap of 3.3 s. We suspected the admission of lagging
 ledgers, but the logs showed two gateways taking exactly their drain timeout of 3 s. A stopping gateway refused
-transfers but still took reads, so it was never idle, and its clients had no reason to leave. It now refuses both.
+transfers but still took reads, so it was never idle, and its clients had no reason to leave. It now refuses both. At
+200,000 a second on an idle machine, a rolling restart then refused 0.4%, with a gap of 234 ms.
+
+## Open: replicas that return when every balance is low
+
+`bin/scenario low-balances` kept its full rate while a different ledger's replica was paused in each zone. When the
+three resumed together, it had a gap of 1.3 s and refused 343,545 transfers as `overloaded`. This is one run on a busy
+machine, and the cause is not known.

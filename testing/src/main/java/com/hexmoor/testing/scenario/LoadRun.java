@@ -6,7 +6,7 @@ import java.nio.file.Path;
 
 /** A bench process whose load starts at a known time, so that faults can be aligned with its timeline. */
 final class LoadRun {
-    private static final long START_DELAY_SECONDS = 4;
+    private static final long START_DELAY_SECONDS = 7;
 
     private final Process process;
     private final Path reportFile;
