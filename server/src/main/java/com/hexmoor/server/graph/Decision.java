@@ -157,7 +157,8 @@ public final class Decision {
      * to 0. Reads after the first failure cannot affect the outcome, and are omitted.
      */
     public ByteWriter writeOwnReads(ByteWriter out) {
-        if (hasOwnRead(Rank.SHAPE)) {
+        // The shape lets a relay decide an operation that it no longer has. It is 0 where unknown, as in a duplicate.
+        if (shape != 0) {
             writeRead(out, Rank.SHAPE, shape);
         }
         int failedRank = ownFailure >> CODE_BITS;
@@ -221,6 +222,7 @@ public final class Decision {
         position = newPosition;
         participantCount = 0;
         participants = null;
+        shape = 0;
         ownLow = 0;
         ownHigh = 0;
         ownFailure = NO_FAILURE;

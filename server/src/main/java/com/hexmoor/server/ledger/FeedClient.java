@@ -21,6 +21,7 @@ final class FeedClient {
     private final List<RelayConnection> audience = new ArrayList<>();
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
+    private long repairRoundCount;
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
     private boolean accepted;
@@ -59,6 +60,8 @@ final class FeedClient {
                 ByteReader results = message.readSection();
                 if (relay == source) {
                     replica.inbox.add(new Inbox.ResultsItem(results, results.getRemaining()));
+                } else {
+                    replica.executor.applyResults(results);
                 }
             }
             case FeedProtocol.READ_BALANCES -> {
@@ -120,7 +123,12 @@ final class FeedClient {
         return source == null ? replica.catchUp.doWork(nowNanos) : Long.MAX_VALUE;
     }
 
-    void publish(Executor executor) {
+    void publish(Replica replica) {
+        Executor executor = replica.executor;
+        // Direct requests settle a contended queue only a few entries a round. A relay settles it in one, but it may
+        // have dropped these reads, or received their short form for operations that it no longer has.
+        restartsPublication |= replica.repair.getRoundCount() != repairRoundCount && !audience.isEmpty();
+        repairRoundCount = replica.repair.getRoundCount();
         audience.removeIf(relay -> !relay.link.isOpen());
         ResultStream results = executor.decider.results;
         if (restartsPublication) {

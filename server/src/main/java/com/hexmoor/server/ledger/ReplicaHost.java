@@ -63,7 +63,7 @@ final class ReplicaHost {
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskFull) {
         try {
             long deadline = replica.doWork(nowNanos, diskFull);
-            feed.publish(replica.executor);
+            feed.publish(replica);
             deleteEarlierGenerations();
             return Math.min(deadline, feed.maintainSubscription(replica, preferredRelay, nowNanos));
         } catch (CorruptDataException cause) {

@@ -15,6 +15,7 @@ import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     private final QueuePool queues = new QueuePool(Scheduling.DEFERRED, this);
     private final BatchWindow window;
     private final ReadMerges merges;
+
+    /** By ledger: the replica that published last. */
+    private final Int2ObjectHashMap<ReplicaPeer> publishers = new Int2ObjectHashMap<>();
 
     /** By position: an outcome, UNDECIDED, IN_GRAPH, or a merge. */
     private final int[] states;
@@ -102,6 +106,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     void applyPublication(ReplicaPeer replica, ByteReader results) {
         chains = replica.chains;
+        publishers.put(replica.ledger, replica);
         ResultStream.decode(results, this);
         graph.drain();
     }
@@ -173,7 +178,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
         if (findOutcome(position) == Outcome.UNDECIDED) {
-            addReads(getOrCreateDecision(position), ledger, bytes, offset, length);
+            Decision decision = getOrCreateDecision(position);
+            addParticipant(decision, ledger);
+            addReads(decision, ledger, bytes, offset, length);
         }
     }
 
@@ -229,6 +236,18 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     /** Outside the window, only the graph can know a position. */
     private int getState(long position) {
         return position > floorPosition ? states[(int) position & mask] : IN_GRAPH;
+    }
+
+    /** Learns the participants of an operation outside the window, each of which must publish before it is decided. */
+    private void addParticipant(Decision decision, int ledger) {
+        int count = decision.copyParticipants(participants);
+        for (int index = 0; index < count; index++) {
+            if (participants[index] == ledger) {
+                return;
+            }
+        }
+        participants[count] = ledger;
+        decision.setParticipants(participants, count + 1);
     }
 
     private void addReads(Decision decision, int ledger, byte[] bytes, int offset, int length) {
@@ -324,8 +343,15 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
             long originalPosition,
             long originalTimeMillis) {
         // Each participant finds a duplicate's outcome in its own history.
-        if (!Outcome.isDuplicate(outcome)) {
+        if (!Outcome.isDuplicate(outcome) && ledgerCount > 1) {
             feeds.forward(position, ledgers, ledgerCount, results -> results.addOutcome(position, outcome, 0, 0));
+            for (int index = 0; index < ledgerCount && position <= floorPosition; index++) {
+                // A publisher that is still catching up has no feed, and may be unable to reach one without this.
+                ReplicaPeer publisher = publishers.get(ledgers[index]);
+                if (publisher != null && publisher.publishing && !publisher.accepted) {
+                    publisher.results.addOutcome(position, outcome, 0, 0);
+                }
+            }
         }
         if (chains != null && ledgerCount > 1) {
             sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);

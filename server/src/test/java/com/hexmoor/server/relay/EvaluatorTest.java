@@ -16,6 +16,7 @@ import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -121,6 +122,35 @@ class EvaluatorTest {
         stream.addPassed(2, 0, 32);
         publish(first);
         assertThat(getOutcomes(1, 2)).containsExactly(Outcome.COMMITTED, FAILED_ON_SECOND);
+    }
+
+    @Test
+    void chainsOutsideTheWindowAreDecidedFromRepublishedShapes() {
+        sliceTransfers(4);
+        sliceTransfers(WINDOW);
+        var transfer = new Operation().resetTransfer(0, 0);
+        transfer.addLeg(0, 1, -1)
+                .addLeg(0, 2, 1)
+                .addLeg(1, 1, -1)
+                .addLeg(1, 2, 1)
+                .collectParticipants();
+        var shape = new ByteWriter().writeByte(Rank.SHAPE).writeSignedVarint(OperationCodec.getShape(transfer));
+        for (long position = 1; position <= 4; position++) {
+            stream.addReads(position, 0, shape.getArray(), 0, shape.getLength());
+        }
+        first.publishing = true;
+        publishAlternatingChains();
+        var bytes = new ByteWriter();
+        first.results.drainTo(bytes);
+        var forwarded = new TreeMap<Long, Integer>();
+        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
+            @Override
+            public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+                forwarded.put(position, outcome);
+            }
+        });
+        assertThat(forwarded.values())
+                .containsExactly(FAILED_ON_SECOND, Outcome.COMMITTED, FAILED_ON_FIRST, FAILED_ON_SECOND);
     }
 
     private void publishAlternatingChains() {
