@@ -31,6 +31,23 @@ a connection with under half the mean share. The cluster simulation found the fl
 queued but is no longer in flight, so retries kept the count low while the backlog grew, and goodput stayed at zero. The
 exemptions now end when the delay reaches half the operation's timeout, or 2 s.
 
+## A closed loop does not limit the second replica
+
+`bench --rate max` was refused with fewer than 20,000 operations in flight. The suspects were the stalled-account rule
+and the timeout rule. A trace of the gateway showed the 2 s rule: the fastest replica answers and sets the loop's pace,
+while the second one's lag rose from 41 ms to 2 s in 3.5 s. Dropping the rule would leave that lag unbounded, so the
+gateway now delays the lagging ledger's results instead, which slows the loop. Other ledgers' results are not delayed.
+Balance reads, which were refused as soon as shedding started, now share the gateway's exemption.
+
+| 40 ledgers on one node per zone, 1 gateway, 30 million accounts; load average 50 to 65 | Runs | Runs with refused transfers | With failed reads |
+|---|---|---|---|
+| Before, default window, new cluster | 2 | 2 (one in its warm-up) | 2 |
+| Before, window 28,000 | 1 | 0 | 1 |
+| After, default window, new cluster | 1 | 0 | 0 |
+| After, window 28,000 | 1 | 0 | 0 |
+
+These are few runs. An open loop pays for the delay in latency while a second replica lags by more than 400 ms.
+
 ## Real processes
 
 The model ledger keeps its speed under a backlog. Real replicas do not. These runs used one local cluster each (4

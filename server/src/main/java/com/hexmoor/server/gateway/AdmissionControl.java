@@ -21,6 +21,9 @@ final class AdmissionControl {
 
     private static final int MAX_EXEMPT_DELAY_MILLIS = 2000;
 
+    /** The lag of a ledger above which its results are delayed. */
+    private static final int RESULT_DELAY_LAG_MILLIS = 400;
+
     /** Adding the golden ratio modulo 1 spreads refusals more evenly than random numbers do. */
     private static final double TICKET_STEP = 0.6180339887498949;
 
@@ -32,6 +35,7 @@ final class AdmissionControl {
         final Reply.Failure saturated;
         boolean isAvailable = true;
         boolean isSaturated;
+        long minLatencyNanos;
         long[] saturatedAccounts = {};
 
         LedgerGate(String code, LoadShedder shedder) {
@@ -69,6 +73,7 @@ final class AdmissionControl {
     private int busyConnectionCount;
     private double ticket;
     private boolean isShuttingDown;
+    private boolean hasMinLatency;
 
     private long lastUpdateNanos;
     private long sequencerOutageNanos;
@@ -114,11 +119,27 @@ final class AdmissionControl {
     /** Returns the refusal of a ledger of accounts whose operations are being shed, or null. */
     Reply.@Nullable Failure findLaggingLedger(List<Request.AccountKey> accounts) {
         for (Request.AccountKey key : accounts) {
-            if (gates[key.ledger()].shedder.getAdmittedFraction() < 1) {
+            LoadShedder shedder = gates[key.ledger()].shedder;
+            if (shedder.getAdmittedFraction() < 1
+                    && (operationsInFlight >= settings.minOperationsInFlight()
+                            || shedder.getDelayMillis() >= MAX_EXEMPT_DELAY_MILLIS)) {
                 return gates[key.ledger()].lagging;
             }
         }
         return null;
+    }
+
+    /** Returns whether {@link #getMinLatencyNanos} applies, and is positive for some ledger. */
+    boolean isDelayingResults() {
+        return hasMinLatency && !isShuttingDown;
+    }
+
+    /**
+     * Returns the least time from an operation's arrival to its result. The fastest replica answers, so a closed loop
+     * would otherwise outrun the second one, whose lag is the ledger's, until its exemption from shedding ends.
+     */
+    long getMinLatencyNanos(int ledger) {
+        return gates[ledger].minLatencyNanos;
     }
 
     /** Counts an admitted operation of connection as answered. */
@@ -202,11 +223,16 @@ final class AdmissionControl {
     }
 
     private void applyLedgerViews() {
+        hasMinLatency = false;
         for (int ledger = 0; ledger < gates.length; ledger++) {
             ClusterHealth.Ledger view = relayViews.getLedger(ledger);
             LedgerGate gate = gates[ledger];
             gate.isAvailable = view.available();
             gate.isSaturated = view.saturated();
+            int excessMillis = Math.min(view.lagMillis(), MAX_EXEMPT_DELAY_MILLIS) - RESULT_DELAY_LAG_MILLIS;
+            gate.minLatencyNanos =
+                    view.available() ? Math.max(0, excessMillis) * GatewaySettings.NANOS_PER_MILLI / 2 : 0;
+            hasMinLatency |= gate.minLatencyNanos > 0;
             if (gate.saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
                 gate.saturatedAccounts = view.saturatedAccounts().stream()
                         .mapToLong(Long::longValue)

@@ -23,6 +23,8 @@ final class ClientOutput {
     private static final int BACKLOG_THRESHOLD_BYTES = 16 << 10;
     private static final int MAX_RETAINED_BYTES = 16 << 10;
 
+    final DelayedResults delayedResults = new DelayedResults(this::sendFrame);
+
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final GatewayMetrics metrics;
@@ -45,9 +47,18 @@ final class ClientOutput {
         tick = new Tick(settings.tickNanos(), this::flushAllResults);
     }
 
-    void addOutcome(ClientConnection connection, long operationNumber, int outcome, long position, long timeMillis) {
+    /** Sends an outcome at the next tick if dueNanos is 0, and otherwise at about dueNanos. */
+    void addOutcome(
+            ClientConnection connection,
+            long operationNumber,
+            int outcome,
+            long position,
+            long timeMillis,
+            long dueNanos) {
         metrics.countOutcome(outcome);
-        prepareResults(connection).addOutcome(operationNumber, outcome, position, timeMillis);
+        ResultFrame results =
+                dueNanos == 0 ? prepareResults(connection) : delayedResults.prepareResults(connection, dueNanos);
+        results.addOutcome(operationNumber, outcome, position, timeMillis);
     }
 
     void addError(ClientConnection connection, long operationNumber, Reply.Failure failure) {
@@ -76,6 +87,7 @@ final class ClientOutput {
             return;
         }
         metrics.countDisconnect(code);
+        delayedResults.sendResults(connection);
         flushResults(connection);
         new Reply.Failure(code, message).encodeBody(out.clear().writeByte(FrameType.GOODBYE));
         sendFrame(connection, out);

@@ -103,6 +103,8 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
+        long limitNanos = admission.isDelayingResults() ? nowNanos : Long.MAX_VALUE;
+        deadlineNanos = Math.min(deadlineNanos, output.delayedResults.sendDueResults(limitNanos));
         return Math.min(deadlineNanos, timers.getNextDeadline());
     }
 

@@ -110,14 +110,16 @@ final class OutcomeTracker {
         }
         Submission submission = chunk.removeEntry(index);
         admission.releaseOperation(submission.connection());
-        latencies.recordLatency(nowNanos - submission.arrivalNanos());
+        long dueNanos = admission.isDelayingResults() ? computeDueNanos(chunk, index, submission) : 0;
+        latencies.recordLatency(Math.max(nowNanos, dueNanos) - submission.arrivalNanos());
         boolean isDuplicate = Outcome.isDuplicate(outcome);
         output.addOutcome(
                 submission.connection(),
                 submission.firstOperationNumber() + chunk.getItemIndex(index),
                 outcome,
                 isDuplicate ? originalPosition : position,
-                isDuplicate ? originalTimeMillis : chunk.timeMillis);
+                isDuplicate ? originalTimeMillis : chunk.timeMillis,
+                dueNanos > nowNanos ? dueNanos : 0);
     }
 
     /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */
@@ -144,6 +146,16 @@ final class OutcomeTracker {
             fetcher.sendRequests();
         }
         return nextSweepNanos;
+    }
+
+    /** Returns the earliest time at which to send an entry's outcome. */
+    private long computeDueNanos(TrackedChunk chunk, int index, Submission submission) {
+        long latencyNanos = 0;
+        for (int rank = 0; rank < TrackedChunk.MAX_LEDGERS; rank++) {
+            latencyNanos = Math.max(latencyNanos, admission.getMinLatencyNanos(chunk.getLedger(index, rank)));
+        }
+        return submission.arrivalNanos()
+                + Math.min(latencyNanos, submission.timeoutMillis() * GatewaySettings.NANOS_PER_MILLI / 4);
     }
 
     /** Runs chunk's timers, and returns whether it is answered. */

@@ -120,6 +120,25 @@ class AdmissionControlTest {
     }
 
     @Test
+    void laggingSecondReplicaDelaysResultsOfItsLedgerUntilItRecovers() {
+        var lagging = new ClusterHealth.Ledger(true, 1400, false, List.of(), List.of());
+        fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, lagging));
+        fixture.runForMillis(2000);
+
+        List<FrameClient.Result> results =
+                client.submitOperations(createTransfer(1, USD, 1, 2, 1), createTransfer(2, EUR, 1, 2, 1));
+        assertThat(results).allMatch(result -> result.code() == null);
+        assertThat(results.get(0).latencyNanos() / Scheduler.MILLISECOND).isBetween(500L, 550L);
+        assertThat(results.get(1).latencyNanos() / Scheduler.MILLISECOND).isLessThan(50);
+
+        long number = client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(3, USD, 1, 2, 1));
+        fixture.runForMillis(50);
+        fixture.relays.forEach(relay -> relay.healthOverrides.clear());
+        assertThat(client.waitForResult(number).latencyNanos() / Scheduler.MILLISECOND)
+                .isBetween(50L, 250L);
+    }
+
+    @Test
     void followsTheMostFavourableFreshView() {
         var unavailable = new ClusterHealth.Ledger(false, 0, false, List.of(), List.of());
         fixture.relays.get(0).healthOverrides.put(USD, unavailable);
