@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
+    private static final int SLICES_PER_SIBLING_CHECK = 32;
     private static final int MAX_INBOX_BYTES = 8 << 20;
 
     private final int ledger;
@@ -29,7 +30,8 @@ final class CatchUp {
     private final List<NodeConfig> sources = new ArrayList<>();
     private final int fullReplyBytes;
     private int sourceIndex;
-    private int fruitlessCount;
+    private long sliceCount;
+    private int failedRequestCount;
     private long nextRequestNanos;
     private @Nullable Link pendingLink;
     private @Nullable String problem;
@@ -62,7 +64,7 @@ final class CatchUp {
     void finish() {
         problem = null;
         sourceIndex = 0;
-        fruitlessCount = 0;
+        failedRequestCount = 0;
         pendingLink = null;
         nextRequestNanos = 0;
     }
@@ -95,6 +97,12 @@ final class CatchUp {
         boolean advanced = inbox.addHistory(afterPosition, message);
         if (link.equals(pendingLink)) {
             completeRequest(advanced, advanced && full, nowNanos);
+        } else if (full) {
+            // The reply was late, often because this node is busy. The log would cost it far more than this sibling.
+            finish();
+            while (sources.get(sourceIndex).index() != link.getPeer()) {
+                sourceIndex++;
+            }
         }
     }
 
@@ -113,20 +121,22 @@ final class CatchUp {
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }
         if (link.equals(pendingLink)) {
-            completeRequest(advanced, advanced, nowNanos);
+            // A sibling may have passed this replica by now.
+            completeRequest(advanced, advanced && ++sliceCount % SLICES_PER_SIBLING_CHECK != 0, nowNanos);
         }
     }
 
     private void completeRequest(boolean advanced, boolean keepsSource, long nowNanos) {
         pendingLink = null;
         if (advanced) {
-            fruitlessCount = 0;
+            failedRequestCount = 0;
             problem = null;
         }
         if (!keepsSource) {
-            sourceIndex = (sourceIndex + 1) % sources.size();
+            boolean leavesLog = advanced && sources.get(sourceIndex).role() == Role.SEQUENCER;
+            sourceIndex = leavesLog ? 0 : (sourceIndex + 1) % sources.size();
         }
-        boolean idle = !advanced && ++fruitlessCount >= sources.size();
+        boolean idle = !advanced && ++failedRequestCount >= sources.size();
         nextRequestNanos = idle ? nowNanos + IDLE_INTERVAL_NANOS : nowNanos;
     }
 }

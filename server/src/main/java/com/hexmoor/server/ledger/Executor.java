@@ -145,9 +145,9 @@ final class Executor {
     }
 
     /** Completes the unpublished results with the new reads and, under deferred reads, the new chain links. */
-    void collectPublication(boolean hasAudience) {
+    void collectPublication(boolean hasSubscribers) {
         publisher.publishReads(ledger, decider.results);
-        if (hasAudience && accounts.scheduling == Scheduling.DEFERRED) {
+        if (hasSubscribers && accounts.scheduling == Scheduling.DEFERRED) {
             publisher.publishChains(decider.results);
         }
     }

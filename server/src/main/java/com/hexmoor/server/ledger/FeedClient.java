@@ -18,7 +18,7 @@ final class FeedClient {
 
     private final int ledger;
     private final long maxInboxBytes;
-    private final List<RelayConnection> audience = new ArrayList<>();
+    private final List<RelayConnection> subscribers = new ArrayList<>();
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
     private long repairRoundCount;
@@ -89,9 +89,9 @@ final class FeedClient {
                 source = current ? null : source;
             }
             case FeedProtocol.SET_PUBLISHING -> {
-                audience.remove(relay);
+                subscribers.remove(relay);
                 if (message.readBoolean()) {
-                    audience.add(relay);
+                    subscribers.add(relay);
                     restartsPublication = true;
                 }
             }
@@ -127,16 +127,16 @@ final class FeedClient {
         Executor executor = replica.executor;
         // Direct requests settle a contended queue only a few entries a round. A relay settles it in one, but it may
         // have dropped these reads, or received their short form for operations that it no longer has.
-        restartsPublication |= replica.repair.getRoundCount() != repairRoundCount && !audience.isEmpty();
-        repairRoundCount = replica.repair.getRoundCount();
-        audience.removeIf(relay -> !relay.link.isOpen());
+        restartsPublication |= replica.repair.getRepeatedRoundCount() != repairRoundCount && !subscribers.isEmpty();
+        repairRoundCount = replica.repair.getRepeatedRoundCount();
+        subscribers.removeIf(relay -> !relay.link.isOpen());
         ResultStream results = executor.decider.results;
         if (restartsPublication) {
             executor.publisher.restart();
         }
-        executor.collectPublication(!audience.isEmpty());
+        executor.collectPublication(!subscribers.isEmpty());
         if (restartsPublication || !results.isEmpty()) {
-            for (RelayConnection relay : audience) {
+            for (RelayConnection relay : subscribers) {
                 ByteWriter out = relay.addSection(FeedProtocol.PUBLISH, ledger);
                 out.writeVarint(executor.getCursor().position()).writeBoolean(restartsPublication);
                 results.copyTo(out.writeVarint(results.getByteCount()));

@@ -39,6 +39,7 @@ final class OutcomeRepair {
     private long nextRoundNanos;
     private long lastRoundNanos;
     private int roundCount;
+    private long repeatedRoundCount;
     private int lookupCount;
 
     OutcomeRepair(
@@ -60,6 +61,11 @@ final class OutcomeRepair {
         return roundCount;
     }
 
+    /** Returns the number of rounds that followed one which left the oldest operation undecided. */
+    long getRepeatedRoundCount() {
+        return repeatedRoundCount;
+    }
+
     long doWork(long nowNanos) {
         Decision oldest = executor.graph.getOldest();
         if (oldest == null) {
@@ -76,9 +82,12 @@ final class OutcomeRepair {
         repairedOldest = false;
         if (nowNanos >= Math.max(nextRoundNanos, oldest.repairNanos)) {
             lastRoundNanos = nowNanos;
+            // A sibling that is ahead has every outcome, so the many participants are asked only if that failed.
+            boolean isRepeated = intervalNanos != 0;
             intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
             nextRoundNanos = nowNanos + intervalNanos;
-            requestOutcomes(oldest, nowNanos);
+            requestOutcomes(oldest, isRepeated, nowNanos);
+            repeatedRoundCount += isRepeated ? 1 : 0;
         }
         return Math.max(nextRoundNanos, oldest.repairNanos);
     }
@@ -124,12 +133,12 @@ final class OutcomeRepair {
         return Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 20_000L);
     }
 
-    private void requestOutcomes(Decision oldest, long nowNanos) {
+    private void requestOutcomes(Decision oldest, boolean isRepeated, long nowNanos) {
         var requests = new TreeMap<Integer, Request>();
         for (Decision decision = oldest;
                 decision != null && decision.repairNanos <= nowNanos;
                 decision = executor.graph.getNewer(decision)) {
-            boolean asksParticipants = decision.repairNanos + DELAY_NANOS <= nowNanos;
+            boolean asksParticipants = isRepeated && decision.repairNanos + DELAY_NANOS <= nowNanos;
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
                 if (participant == ledger || asksParticipants) {

@@ -82,7 +82,8 @@ final class LedgerMonitor {
             replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
             boolean publishes = replica == publisher
                     || (replica.publishing
-                            && (isHome(replica) || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
+                            && ((isHome(replica) && replica.lagNanos < MAX_READER_LAG_NANOS)
+                                    || nowNanos - replica.neededNanos < SECOND_PUBLISHER_LINGER_NANOS));
             if (publishes != replica.publishing) {
                 setPublishing.accept(replica, publishes);
             }
