@@ -28,6 +28,22 @@ One 32-core machine, shared with other work (load average 35 to 80), so the gaps
 | 4 ledgers, 12 nodes, 200,000/s for 25 s in an 8 GiB heap; a gateway and a ledger node killed and restarted | 5,009,487 submissions, 4,851,355 final results, 148,463 refused operations, 21,146 reads; no violation; longest gap 210 ms; the check took about 10 s |
 | The fault tests, 500 operations and 100 reads a second | No violation, and no node stopped by itself |
 
+### On real machines
+
+19 two-core machines, 40 ledgers, 200,000 operations a second for 250 s with tight makers, retries and reads. The
+faults: a power loss of all sequencers, of one replica and of everything; a partition of one zone and a one-way one;
+pauses, also of a different ledger node in each zone; slow disks; a killed gateway; a wiped sequencer; packet loss; and
+a replaced machine (in the third run, a wiped one).
+
+| Run | Promises | After the power loss everywhere |
+|---|---|---|
+| 1 | All 14 held, on 31.7 million results | Half the rate until the load ended. Relays could not evaluate operations from before their restart, and direct repair settles a tight maker's queue a few entries a round. |
+| 2, with shapes in republished reads | No verdict: stopped during its last check | The full rate after 75 s. One node stayed saturated for minutes: late replies sent its catch-up to the log, and it asked every participant for the outcomes. |
+| 3, with catch-up kept on siblings, which are also asked first | All 14 held, on 46.1 million results | The full rate within 5 s of the first acknowledgement |
+
+The simulator missed both, because its backlogs are too small for the number of rounds to matter. Run 3 lacked one later
+change, the gateway's pacing of closed loops.
+
 ## Reading the code against its assumptions
 
 Read: the Raft core and its log, chunk sessions and retention, history, checkpoints and id runs, replica recovery, the

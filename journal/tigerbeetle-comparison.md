@@ -4,13 +4,17 @@ The aim is five times TigerBeetle's throughput on one machine, with three replic
 
 ## Result
 
-> **Placeholder: the final table is not measured yet.** State the hardware, accounts, duration, repeats and settings here.
+Three alternating repeats of 12 s with 1 million accounts, all verified; a time limit cut off the third run with ordered ids
+on 32 cores. The 8-core runs came first, and predate the gateway's pacing of closed loops.
 
-| System | Transfers/s | p50 (ms) | p99 (ms) | Rejected |
-|---|---|---|---|---|
-| Hexmoor | | | | |
-| TigerBeetle, random ids | | | | |
-| TigerBeetle, time-ordered ids | | | | |
+| Machine | Hexmoor | TigerBeetle, random ids | Time-ordered ids |
+|---|---|---|---|
+| 8-core virtual machine; one ledger node a zone, window 28,000 | 216,469; 211,376; 124,542, with refusals | 59,952; 56,652; 60,398 | 123,587; 122,171 |
+| Idle 32-core machine; `--ledger-nodes 4 --standby-nodes 2`, three gateways, window 40,000 | 923,445; 1,254,487; 1,014,182 | 39,286; 56,184; 50,093 | 99,232; 89,453 |
+
+On 8 cores the ratio is 3.5, and 1.7 against ordered ids: eleven JVMs share the cores, and one thread runs a zone's 40
+ledgers. On 32 it is 20 and 11, because TigerBeetle cannot use the further cores. Its earlier best single runs on that
+machine, 91,000 and 129,000 below, would give 11 and 8. Its settings were not tuned again on the idle machine.
 
 ## Method
 
