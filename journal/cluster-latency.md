@@ -59,6 +59,15 @@ the hops, and not CPU or the single sequencer group. For that reason we did not 
 | Replacing the slow USD machine | The new one was as slow. |
 | Moving the leader off a host with 89% steal | p50 from 40 to 34 ms. |
 
+## On 1,000 machines
+
+We expected a relay's tick of 33 ms for 330 nodes to dominate latency, and shortened it to 16 ms beforehand, without a
+rehearsal. That was wrong. Each relay then sent 27,000 to 31,000 packets a second, the tunnel took 2.5 cores, and
+replicas kept changing relays, which we attribute to missed heartbeats. A cold start at 1,000,000/s collapsed, and even
+100,000/s had a p50 of 287 ms. With a tick of 40 ms (17,500 packets a second) the cluster acknowledged 564,000/s, so the
+shortening was removed. A relay tree is needed at this size and is not built. An idle relay's thread was also 25% busy;
+it visits every node on each turn.
+
 ## Wrong guesses
 
 - The relay was estimated at 80 ns a transfer and measured at 750. On these machines a cache miss costs over 100 ns, a

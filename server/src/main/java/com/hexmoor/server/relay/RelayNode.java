@@ -22,7 +22,6 @@ import java.util.List;
  */
 public final class RelayNode implements Node {
     private static final long MIN_TICK_NANOS = 1_000_000;
-    private static final int FULL_INTERVAL_MESSAGES = 50;
     private static final long MIN_PROGRESS_INTERVAL_NANOS = 10_000_000;
     private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
@@ -215,7 +214,7 @@ public final class RelayNode implements Node {
         peerRelays.send(getPosition(), zone.evaluator);
         if (sentCount > 0) {
             lastTickNanos = nowNanos;
-            tickNanos = computeTickNanos(sentCount);
+            tickNanos = Math.max(MIN_TICK_NANOS, sentCount * messageIntervalNanos);
             tickCount++;
         }
         if (gateways.hasResults()) {
@@ -223,11 +222,5 @@ public final class RelayNode implements Node {
         }
         // A node that had no operations in the last batch has yet to be told of it.
         return nowNanos - lastBatchNanos <= progressIntervalNanos ? nowNanos + progressIntervalNanos : Long.MAX_VALUE;
-    }
-
-    /** With hundreds of ledgers the full interval would dominate latency, so a relay then spends more CPU instead. */
-    private long computeTickNanos(int messageCount) {
-        long discountedCount = Math.max(0, messageCount - FULL_INTERVAL_MESSAGES) * 3L / 5;
-        return Math.max(MIN_TICK_NANOS, (messageCount - discountedCount) * messageIntervalNanos);
     }
 }
