@@ -56,6 +56,13 @@ Over at most 2,500 seeds, line coverage was 99% in `graph` and `raft`, 98% in `r
 `sequencer`, 95% in `storage`, 93% in `ledger` and 90% in `gateway`. The largest gaps are limits of many megabytes, the
 splitting of account tables, and token scopes and revocation.
 
+## 114,000 seeds
+
+With the node code of `e3107bc`, 114,000 seeds gave no wrong answer and no lost result. Six missed a progress deadline:
+122823, 126228, 652305, 657677, 902961 and 957032. In the three that we replayed, clients were still being refused with
+"the sequencer receives more operations than it can store". An earlier case of this came from a drawn batch limit of
+208 bytes; we have not confirmed that cause for these, and they remain open.
+
 ## Options not taken
 
 | Option | Why not |
