@@ -57,6 +57,10 @@ public final class ClusterCommand {
         @Nullable
         Integer standbyNodeCount;
 
+        @Option(names = "--leaf-relays", paramLabel = "N", description = "Leaf relays in each zone (default: 0).")
+        @Nullable
+        Integer leafRelayCount;
+
         @Option(names = "--node", paramLabel = "ID", description = "Start only this node, and return at once.")
         @Nullable
         String nodeId;
@@ -88,7 +92,8 @@ public final class ClusterCommand {
                     ledgers,
                     Objects.requireNonNullElse(ledgerNodeCount, ledgers.size()),
                     Objects.requireNonNullElse(gatewayCount, ClusterConfig.ZONE_COUNT),
-                    Objects.requireNonNullElse(standbyNodeCount, Math.ceilDiv(ledgers.size(), 16)));
+                    Objects.requireNonNullElse(standbyNodeCount, Math.ceilDiv(ledgers.size(), 16)),
+                    Objects.requireNonNullElse(leafRelayCount, 0));
             return LocalCluster.create(directory.getPath(), topology, options.createSettings());
         }
 
@@ -115,6 +120,11 @@ public final class ClusterCommand {
                     gatewayCount,
                     Integer.MAX_VALUE,
                     config.findNodes(Role.GATEWAY).size());
+            checkCount(
+                    "--leaf-relays",
+                    leafRelayCount,
+                    Integer.MAX_VALUE,
+                    config.findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT - 1);
             ClusterConfig updated = config.withSettings(
                     config.settings().withOverrides(options.createSettings().values()));
             if (!updated.equals(config)) {

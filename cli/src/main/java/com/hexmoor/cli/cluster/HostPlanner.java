@@ -5,6 +5,7 @@ import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
@@ -47,7 +48,8 @@ final class HostPlanner {
                     "the hosts file has " + entries.size() + " hosts, but each of the 3 zones needs one");
         }
         int standbyCount = Math.ceilDiv(ledgers.size(), 16);
-        int ledgerNodeCount = Math.max(1, entries.size() / ZONE_COUNT - 3 - Math.ceilDiv(standbyCount, ZONE_COUNT));
+        int freeHostCount = entries.size() / ZONE_COUNT - 3 - Math.ceilDiv(standbyCount, ZONE_COUNT);
+        int ledgerNodeCount = Math.max(1, freeHostCount - RelayTree.recommendLeafCount(freeHostCount));
         var topology = new Topology(ledgers, ledgerNodeCount, ZONE_COUNT, standbyCount);
         int[] nodeCounts = new int[ZONE_COUNT];
         List<NodeConfig> nodes = new ArrayList<>();

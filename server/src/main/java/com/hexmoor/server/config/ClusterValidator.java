@@ -34,8 +34,9 @@ public final class ClusterValidator {
                     .map(NodeConfig::zone)
                     .sorted()
                     .toList();
+            // A zone's further relays are leaves of its first.
             require(
-                    zones.equals(List.of(0, 1, 2)),
+                    (role == Role.RELAY ? zones.stream().distinct().toList() : zones).equals(List.of(0, 1, 2)),
                     "each of the 3 zones needs one %s, but they are in zones %s",
                     role.getName(),
                     zones);

@@ -61,6 +61,7 @@ final class SettingRules {
         addRange("log_lagging_bytes", 0, MAX_LONG);
         addRange("log_minimum_free_bytes", 0, MAX_LONG);
 
+        addRange("relay_direct_nodes", 0, MAX_INT);
         addRange("relay_message_interval_micros", 0, MAX_INT);
         addRange("relay_window_positions", 1, MAX_INT);
 

@@ -14,8 +14,10 @@ import java.util.UUID;
  * @param ledgers ledger codes, the busiest first
  * @param ledgerNodesPerZone the nodes that share a zone's replicas; capped at one for each ledger
  * @param standbyNodeCount the nodes that share the standby replicas, or 0 for none; capped likewise
+ * @param leafRelaysPerZone see {@link RelayTree}
  */
-public record Topology(List<String> ledgers, int ledgerNodesPerZone, int gatewayCount, int standbyNodeCount) {
+public record Topology(
+        List<String> ledgers, int ledgerNodesPerZone, int gatewayCount, int standbyNodeCount, int leafRelaysPerZone) {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     public Topology {
@@ -23,11 +25,22 @@ public record Topology(List<String> ledgers, int ledgerNodesPerZone, int gateway
         requireAtLeast("the ledger node count", ledgerNodesPerZone, 1);
         requireAtLeast("the gateway count", gatewayCount, 1);
         requireAtLeast("the standby node count", standbyNodeCount, 0);
+        requireAtLeast("the leaf relay count", leafRelaysPerZone, 0);
+    }
+
+    /** Creates a topology with the recommended number of leaf relays. */
+    public Topology(List<String> ledgers, int ledgerNodesPerZone, int gatewayCount, int standbyNodeCount) {
+        this(
+                ledgers,
+                ledgerNodesPerZone,
+                gatewayCount,
+                standbyNodeCount,
+                RelayTree.recommendLeafCount(Math.min(ledgerNodesPerZone, ledgers.size())));
     }
 
     /**
-     * Returns the sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes and standbys, in that order, on
-     * the loopback address with all ports 0.
+     * Returns the sequencers (indexes 0 to 2), relays (3 to 5), gateways, ledger nodes, standbys and leaf relays, in
+     * that order, on the loopback address with all ports 0.
      */
     public ClusterConfig createCluster(UUID clusterId, String adminTokenHash, Settings settings) {
         List<NodeConfig> nodes = new ArrayList<>();
@@ -50,6 +63,9 @@ public record Topology(List<String> ledgers, int ledgerNodesPerZone, int gateway
         List<List<Integer>> standbyGroups = placeLedgers(standbyNodeCount);
         for (int number = 0; number < standbyGroups.size(); number++) {
             addNode(nodes, "standby-" + number, Role.STANDBY, number % ZONE_COUNT, standbyGroups.get(number));
+        }
+        for (int number = ZONE_COUNT; number < ZONE_COUNT * (1 + leafRelaysPerZone); number++) {
+            addNode(nodes, "relay-" + number, Role.RELAY, number % ZONE_COUNT, List.of());
         }
         return new ClusterConfig(clusterId, List.copyOf(ledgers), List.copyOf(nodes), adminTokenHash, settings);
     }

@@ -2,7 +2,7 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -46,7 +46,7 @@ final class RelayViews {
     RelayViews(NodeRuntime runtime, long session) {
         this.runtime = runtime;
         this.session = session;
-        relays = runtime.getCluster().findNodes(Role.RELAY);
+        relays = new RelayTree(runtime.getCluster()).findRoots();
         peerLinks = new PeerLinks(runtime);
         links = new Link[relays.size()];
         reports = new Report[relays.size()];

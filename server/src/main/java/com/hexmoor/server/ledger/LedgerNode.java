@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -56,9 +57,10 @@ public final class LedgerNode implements Node {
         startNanos = runtime.getNanoTime();
         // The nodes of a zone differ in their second choice, to share its load between the other two relays.
         int direction = self.index() % 2 == 0 ? 1 : -1;
-        runtime.getCluster().findNodes(Role.RELAY).stream()
+        var tree = new RelayTree(runtime.getCluster());
+        tree.findRoots().stream()
                 .sorted(Comparator.comparingInt(relay -> Math.floorMod(direction * (relay.zone() - self.zone()), 3)))
-                .forEach(relay -> relays.add(connectRelay(relay, startNanos)));
+                .forEach(relay -> relays.add(new RelayConnection(runtime, tree.findRoutes(self, relay.zone()), 0)));
     }
 
     @Override
@@ -172,7 +174,7 @@ public final class LedgerNode implements Node {
             RelayConnection relay = relays.get(index);
             if (!relay.link.isOpen()) {
                 if (nowNanos >= relay.createdNanos + RECONNECT_INTERVAL_NANOS) {
-                    relays.set(index, connectRelay(relay.relay, nowNanos));
+                    relays.set(index, relay.reconnect(runtime));
                     lastReportNanos = 0;
                 } else {
                     deadline = Math.min(deadline, relay.createdNanos + RECONNECT_INTERVAL_NANOS);
@@ -180,14 +182,6 @@ public final class LedgerNode implements Node {
             }
         }
         return deadline;
-    }
-
-    private RelayConnection connectRelay(NodeConfig relay, long nowNanos) {
-        return new RelayConnection(
-                relay,
-                runtime.connect(relay.index()),
-                nowNanos,
-                FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster()));
     }
 
     /** Reports often while the replicas advance, and only as a heartbeat otherwise. */

@@ -3,14 +3,19 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.MessageType;
+import java.util.List;
 
 /** A ledger node's link to one relay, and what the relay last said. A new link gets a new instance. */
 final class RelayConnection {
     /** A relay that has not read this much is paused; closing the link bounds the memory. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
-    final NodeConfig relay;
+    private final List<NodeConfig> routes;
+    private final int routeIndex;
+    private boolean heard;
     final Link link;
     final long createdNanos;
     long windowStart;
@@ -20,15 +25,23 @@ final class RelayConnection {
     private long liveSinceNanos;
     private long liveUntilNanos;
 
-    RelayConnection(NodeConfig relay, Link link, long nowNanos, long silenceTimeoutNanos) {
-        this.relay = relay;
-        this.link = link;
-        this.createdNanos = nowNanos;
-        this.silenceTimeoutNanos = silenceTimeoutNanos;
+    /** Connects through the relay at routeIndex of routes, which all lead to one root. */
+    RelayConnection(NodeRuntime runtime, List<NodeConfig> routes, int routeIndex) {
+        this.routes = routes;
+        this.routeIndex = routeIndex;
+        link = runtime.connect(routes.get(routeIndex).index());
+        createdNanos = runtime.getNanoTime();
+        silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
+    }
+
+    /** Returns the successor of this closed connection: by the next route if the root never answered on this one. */
+    RelayConnection reconnect(NodeRuntime runtime) {
+        return new RelayConnection(runtime, routes, heard ? 0 : (routeIndex + 1) % routes.size());
     }
 
     /** Records a message whose header says whether the relay is following the log. */
     void onHeard(boolean live, long nowNanos) {
+        heard = true;
         if (!isLive(nowNanos)) {
             liveSinceNanos = nowNanos;
         }

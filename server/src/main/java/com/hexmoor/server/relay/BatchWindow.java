@@ -26,6 +26,7 @@ final class BatchWindow {
     private long firstIntactOffset;
     private long nextSampleNanos;
     private LogCursor head;
+    private long headNanos;
 
     BatchWindow(LogCursor start, int ringBytes) {
         this.head = start;
@@ -34,6 +35,11 @@ final class BatchWindow {
 
     LogCursor getHead() {
         return head;
+    }
+
+    /** Returns when the relay received the head's batch. */
+    long getHeadNanos() {
+        return headNanos;
     }
 
     long getStartPosition() {
@@ -62,6 +68,7 @@ final class BatchWindow {
         batches.put(batch.start().position(), new Retained(ringOffset, byteCount, nowNanos));
         removeExpired(nowNanos);
         head = batch.end();
+        headNanos = nowNanos;
         if (nowNanos >= nextSampleNanos) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
             receivedNanosByStart.put(batch.start().position(), nowNanos);

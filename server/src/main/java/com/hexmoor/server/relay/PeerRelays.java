@@ -3,7 +3,7 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -25,9 +25,10 @@ final class PeerRelays {
 
     PeerRelays(NodeRuntime runtime) {
         links = new PeerLinks(runtime);
-        peers = runtime.getCluster().findNodes(Role.RELAY).stream()
-                .filter(node -> node.index() != runtime.getSelf().index())
-                .toList();
+        peers = new RelayTree(runtime.getCluster())
+                .findRoots().stream()
+                        .filter(node -> node.index() != runtime.getSelf().index())
+                        .toList();
     }
 
     void onSharedOutcomes(ByteReader body, long nowNanos) {

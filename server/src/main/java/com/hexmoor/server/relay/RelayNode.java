@@ -8,13 +8,14 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.List;
 
 /**
- * A zone's relay. It slices committed batches for the replicas, carries their reads to each other, and returns
+ * A zone's root relay. It slices committed batches for the replicas, carries their reads to each other, and returns
  * outcomes to the gateways. It keeps no durable state and decides nothing that the replicas would not.
  *
  * <p>Output goes out in ticks. A tick follows its cause at once on an idle relay; under load, the next tick waits in
@@ -22,6 +23,10 @@ import java.util.List;
  */
 public final class RelayNode implements Node {
     private static final long MIN_TICK_NANOS = 1_000_000;
+
+    /** A tick that sends nothing still visits every node, so it may not follow every report. */
+    private static final long SCAN_INTERVAL_NANOS_PER_NODE = 2000;
+
     private static final long MIN_PROGRESS_INTERVAL_NANOS = 10_000_000;
     private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
@@ -32,6 +37,7 @@ public final class RelayNode implements Node {
     private final LogSubscription log;
     private final Gateways gateways;
     private final PeerRelays peerRelays;
+    private final Leaves leaves = new Leaves(this);
     private final BackgroundQueue slicer;
     private final long messageIntervalNanos;
     private Zone zone;
@@ -39,9 +45,7 @@ public final class RelayNode implements Node {
     /** Whether zone follows the log; until the first batch arrives, it is a placeholder at the log's start. */
     private boolean following;
 
-    private long lastPosition;
-    private long lastBatchNanos;
-    private long lastTickNanos;
+    private long nextTickNanos;
     private long tickNanos = MIN_TICK_NANOS;
     private long nextResultsNanos;
     private long lastHealthNanos;
@@ -55,7 +59,7 @@ public final class RelayNode implements Node {
         gateways = new Gateways(runtime.getCluster().nodes().size());
         slicer = runtime.createBackgroundQueue("slicer");
         peerRelays = new PeerRelays(runtime);
-        messageIntervalNanos = runtime.getCluster().settings().getLong("relay_message_interval_micros", 100) * 1000;
+        messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(runtime.getCluster());
         zone = new Zone(runtime, gateways, slicer, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric("hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> tickCount);
@@ -84,6 +88,7 @@ public final class RelayNode implements Node {
                 }
             }
             case MessageType.PUBLICATION -> zone.onPublication(link, message, nowNanos);
+            case MessageType.MULTIPLEXED -> leaves.onMultiplexed(link, message);
             case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message, nowNanos);
             case MessageType.SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
             case MessageType.READ_BALANCES -> {
@@ -99,16 +104,13 @@ public final class RelayNode implements Node {
     @Override
     public void onClosed(Link link) {
         gateways.remove(link);
+        leaves.onClosed(link);
         zone.removeNode(link);
         lastHealthNanos = 0;
     }
 
     @Override
     public long doWork(long nowNanos) {
-        if (getPosition() != lastPosition) {
-            lastPosition = getPosition();
-            lastBatchNanos = nowNanos;
-        }
         if (peerRelays.getLeadNanos(zone.getReceivedCursor().position(), nowNanos) > MAX_PEER_LEAD_NANOS) {
             log.leaveSlowSequencer(nowNanos);
         }
@@ -118,7 +120,9 @@ public final class RelayNode implements Node {
         }
         peerRelays.applyThrough(getPosition(), zone.evaluator);
         deadline = Math.min(deadline, Math.min(maintainGraph(nowNanos), sendHealth(nowNanos)));
-        return Math.min(deadline, Math.min(sendResults(nowNanos), sendFeeds(nowNanos)));
+        deadline = Math.min(deadline, Math.min(sendResults(nowNanos), sendFeeds(nowNanos)));
+        leaves.flush();
+        return deadline;
     }
 
     @Override
@@ -156,7 +160,7 @@ public final class RelayNode implements Node {
                 zone.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
             }
         }
-        if (following && committedPosition - getPosition() > Math.max(Zone.getWindowPositions(runtime), 1 << 16)) {
+        if (following && committedPosition - getPosition() > Math.max(zone.windowPositions, 1 << 16)) {
             skipToNewest("the relay is too far behind the log");
         }
     }
@@ -185,7 +189,7 @@ public final class RelayNode implements Node {
     }
 
     private long sendHealth(long nowNanos) {
-        boolean busy = nowNanos - lastBatchNanos < IDLE_HEALTH_INTERVAL_NANOS;
+        boolean busy = nowNanos - zone.window.getHeadNanos() < IDLE_HEALTH_INTERVAL_NANOS;
         long intervalNanos = busy ? BUSY_HEALTH_INTERVAL_NANOS : IDLE_HEALTH_INTERVAL_NANOS;
         if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + intervalNanos) {
             lastHealthNanos = nowNanos;
@@ -206,21 +210,24 @@ public final class RelayNode implements Node {
     }
 
     private long sendFeeds(long nowNanos) {
-        if (nowNanos < lastTickNanos + tickNanos) {
-            return lastTickNanos + tickNanos;
+        if (nowNanos < nextTickNanos) {
+            return nextTickNanos;
         }
         long progressIntervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, 4 * tickNanos);
         int sentCount = zone.sendFeeds(isLive(nowNanos), progressIntervalNanos, nowNanos);
         peerRelays.send(getPosition(), zone.evaluator);
         if (sentCount > 0) {
-            lastTickNanos = nowNanos;
             tickNanos = Math.max(MIN_TICK_NANOS, sentCount * messageIntervalNanos);
             tickCount++;
         }
+        nextTickNanos = nowNanos
+                + (sentCount > 0 ? tickNanos : runtime.getCluster().nodes().size() * SCAN_INTERVAL_NANOS_PER_NODE);
         if (gateways.hasResults()) {
             return Math.max(nowNanos, nextResultsNanos);
         }
         // A node that had no operations in the last batch has yet to be told of it.
-        return nowNanos - lastBatchNanos <= progressIntervalNanos ? nowNanos + progressIntervalNanos : Long.MAX_VALUE;
+        return nowNanos - zone.window.getHeadNanos() <= progressIntervalNanos
+                ? nowNanos + progressIntervalNanos
+                : Long.MAX_VALUE;
     }
 }

@@ -29,6 +29,7 @@ final class Zone {
     final BatchWindow window;
     final Evaluator evaluator;
     final BalanceRouter balances;
+    final int windowPositions;
 
     private final ClusterConfig cluster;
     private final Feeds feeds;
@@ -39,6 +40,7 @@ final class Zone {
     private final long heartbeatIntervalNanos;
     private final BackgroundQueue slicer;
     private final List<SlicedBatch> spareBatches = new ArrayList<>();
+    private final TickCost tickCost;
     private LogCursor receivedCursor;
     private boolean closed;
 
@@ -46,7 +48,8 @@ final class Zone {
         this.slicer = slicer;
         receivedCursor = start;
         cluster = runtime.getCluster();
-        int windowPositions = getWindowPositions(runtime);
+        tickCost = new TickCost(cluster.nodes().size());
+        windowPositions = getWindowPositions(runtime);
         window = new BatchWindow(start, (int) Math.min(runtime.getMemoryBytes() / 16, windowPositions * 32L));
         feeds = new Feeds(cluster.ledgers().size());
         boolean evaluates =
@@ -59,7 +62,7 @@ final class Zone {
         heartbeatIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(cluster);
     }
 
-    static int getWindowPositions(NodeRuntime runtime) {
+    private static int getWindowPositions(NodeRuntime runtime) {
         long defaultPositions = Math.min(runtime.getMemoryBytes() / 64, 1 << 22);
         return Integer.highestOneBit(
                 runtime.getCluster().settings().getInt("relay_window_positions", (int) defaultPositions));
@@ -151,12 +154,11 @@ final class Zone {
 
     /**
      * Sends each node one message if it has output, if it has not been told of the head for progressIntervalNanos, or
-     * as a heartbeat. Returns the number of messages that were not heartbeats.
+     * as a heartbeat. Returns the {@link TickCost} of the messages that were not heartbeats.
      */
     int sendFeeds(boolean live, long progressIntervalNanos, long nowNanos) {
         LogCursor head = window.getHead();
         balances.dispatch(head.position(), ledger -> monitors.get(ledger).getReader());
-        int sentCount = 0;
         for (LedgerPeer node : nodes.values()) {
             long silenceNanos = nowNanos - node.sentNanos;
             boolean needed = node.hasOutput() || (silenceNanos >= progressIntervalNanos && node.isBehind(head));
@@ -166,13 +168,15 @@ final class Zone {
                 node.link.send(message);
                 node.sentNanos = nowNanos;
                 node.sentLive = live;
-                sentCount += needed ? 1 : 0;
+                if (needed) {
+                    tickCost.addMessage(Leaves.getNextHop(node.link));
+                }
                 if (node.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
                     node.link.close();
                 }
             }
         }
-        return sentCount;
+        return tickCost.takeMessageCount();
     }
 
     private void onResults(ReplicaPeer replica, ReplicaPeer.Publication publication) {

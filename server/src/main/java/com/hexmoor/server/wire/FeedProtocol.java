@@ -41,6 +41,11 @@ public final class FeedProtocol {
 
     private FeedProtocol() {}
 
+    /** Returns the time that a relay allows for each message that it sends. */
+    public static long getMessageIntervalNanos(ClusterConfig cluster) {
+        return cluster.settings().getLong("relay_message_interval_micros", 100) * 1000;
+    }
+
     /** Returns the time between a busy node's reports. It grows with the cluster, to cap a relay's message rate. */
     public static long getReportIntervalNanos(ClusterConfig cluster) {
         return Math.max(50_000_000, cluster.nodes().size() * 250_000L);

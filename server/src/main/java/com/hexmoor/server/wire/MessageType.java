@@ -47,6 +47,9 @@ public final class MessageType {
     /** Relay to relay. */
     public static final int SHARED_OUTCOMES = 62;
 
+    /** Between a root relay and a leaf relay: the FEED and PUBLICATION messages of the leaf's ledger nodes. */
+    public static final int MULTIPLEXED = 67;
+
     /** Any node to ledger node: varint ledger, then ascending positions as varint deltas. */
     public static final int FETCH_OUTCOMES = 63;
 

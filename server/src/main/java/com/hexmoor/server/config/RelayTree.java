@@ -1,0 +1,60 @@
+package com.hexmoor.server.config;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The relays of each zone. The first is the root, and any others are its leaves. The busiest ledger nodes connect to
+ * the roots, which saves their bytes a hop; the rest are spread over the leaves.
+ */
+public record RelayTree(ClusterConfig cluster) {
+    /** Up to this many ledger nodes a zone, a root's tick is shorter than two more hops; see journal/relay-topology.md. */
+    private static final int MAX_NODES_WITHOUT_LEAVES = 64;
+
+    private static final int NODES_PER_LEAF = 20;
+
+    /** Returns the number of leaves that suits a zone with ledgerNodeCount nodes. */
+    public static int recommendLeafCount(int ledgerNodeCount) {
+        return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : ledgerNodeCount / NODES_PER_LEAF;
+    }
+
+    public NodeConfig getRoot(int zone) {
+        return findRelays(zone).getFirst();
+    }
+
+    /** Returns the roots in index order. */
+    public List<NodeConfig> findRoots() {
+        return IntStream.range(0, ClusterConfig.ZONE_COUNT)
+                .mapToObj(this::getRoot)
+                .sorted(Comparator.comparingInt(NodeConfig::index))
+                .toList();
+    }
+
+    /** Returns the relays through which node reaches the root of zone, the preferred one first. */
+    public List<NodeConfig> findRoutes(NodeConfig node, int zone) {
+        List<NodeConfig> relays = findRelays(zone);
+        // A zone's nodes are ranked by their busiest ledgers, and dealt to the leaves in turn.
+        int rank = (int) cluster.nodes().stream()
+                .filter(other -> other.role().hostsReplicas() && other.zone() == node.zone())
+                .filter(other -> Collections.min(other.ledgers()) < Collections.min(node.ledgers()))
+                .count();
+        if (relays.size() == 1 || rank < cluster.settings().getInt("relay_direct_nodes", 16)) {
+            return List.of(relays.getFirst());
+        }
+        var routes = new ArrayList<>(relays.subList(1, relays.size()));
+        int leafCount = routes.size();
+        Collections.rotate(routes, -rank);
+        // The nodes of one leaf differ in their second choice.
+        Collections.rotate(routes.subList(1, leafCount), -(rank / leafCount));
+        return routes;
+    }
+
+    private List<NodeConfig> findRelays(int zone) {
+        return cluster.findNodes(Role.RELAY).stream()
+                .filter(node -> node.zone() == zone)
+                .toList();
+    }
+}
