@@ -68,7 +68,7 @@ public final class HexmoorClient implements AutoCloseable {
         return await(connect(transport, transport.getEventLoop(), config.token(), options));
     }
 
-    /** Connects on an NIO eventLoop that several clients may share. Closing the client leaves it running. */
+    /** Connects on an epoll or NIO eventLoop that several clients may share. Closing the client leaves it running. */
     public static CompletableFuture<HexmoorClient> connectAsync(
             ClientConfig config, ClientOptions options, EventLoop eventLoop) {
         return connect(new TlsTransport(config, eventLoop), eventLoop, config.token(), options);

@@ -6,6 +6,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -13,8 +14,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -46,7 +45,7 @@ final class TlsTransport implements GatewayTransport {
 
     private static EventLoop createEventLoop() {
         var threads = new DefaultThreadFactory("hexmoor-client", true);
-        return new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()).next();
+        return new MultiThreadIoEventLoopGroup(1, threads, Sockets.createIoHandlerFactory()).next();
     }
 
     private static SslContext createTlsContext(@Nullable Path caFile) {
@@ -72,7 +71,8 @@ final class TlsTransport implements GatewayTransport {
         InetSocketAddress address = ClientConfig.parseEndpoint(endpoints.get(gatewayIndex));
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoop)
-                .channel(NioSocketChannel.class)
+                .channelFactory((ChannelFactory<Channel>) () -> Sockets.createChannel(eventLoop))
+                .option(ChannelOption.RECVBUF_ALLOCATOR, Sockets.createReceiveAllocator())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .handler(new ChannelInitializer<>() {
                     @Override

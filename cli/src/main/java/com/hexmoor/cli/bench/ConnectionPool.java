@@ -3,10 +3,10 @@ package com.hexmoor.cli.bench;
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.client.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class ConnectionPool implements AutoCloseable {
         this.config = config;
         this.timeout = timeout;
         eventLoops = new MultiThreadIoEventLoopGroup(
-                groupCount, new DefaultThreadFactory("load-io", true), NioIoHandler.newFactory());
+                groupCount, new DefaultThreadFactory("load-io", true), Sockets.createIoHandlerFactory());
         while (groups.size() < groupCount) {
             groups.add(new ArrayList<>());
         }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process;
 
+import com.hexmoor.client.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process;
 
+import com.hexmoor.client.Sockets;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.HttpRoutesFactory;

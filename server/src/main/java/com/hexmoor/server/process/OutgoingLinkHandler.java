@@ -1,5 +1,6 @@
 package com.hexmoor.server.process;
 
+import com.hexmoor.client.Sockets;
 import com.hexmoor.server.config.NodeConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -16,7 +17,7 @@ final class OutgoingLinkHandler extends LinkHandler {
     private boolean isEstablished;
 
     OutgoingLinkHandler(Transport transport, EventLoop eventLoop, NodeConfig peer, LinkPurpose purpose) {
-        super(transport, Sockets.createChannel(), eventLoop, false, null);
+        super(transport, Sockets.createChannel(eventLoop), eventLoop, false, null);
         this.peer = peer;
         this.purpose = purpose;
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process;
 
+import com.hexmoor.client.Sockets;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.NodeConfig;

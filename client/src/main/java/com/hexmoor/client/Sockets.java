@@ -1,7 +1,9 @@
-package com.hexmoor.server.process;
+package com.hexmoor.client;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
@@ -16,8 +18,11 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** Selects epoll, whose timers have microsecond resolution, and NIO where it is unavailable. */
-final class Sockets {
+/**
+ * Selects epoll, which has microsecond timers and a choice of congestion control, and NIO where it is unavailable. The
+ * nodes use it too.
+ */
+public final class Sockets {
     private static final boolean HAS_EPOLL = Epoll.isAvailable();
 
     private static final int IPPROTO_TCP = 6;
@@ -31,24 +36,26 @@ final class Sockets {
 
     private Sockets() {}
 
-    static String getTransportName() {
+    public static String getTransportName() {
         return HAS_EPOLL ? "epoll" : "nio";
     }
 
-    static IoHandlerFactory createIoHandlerFactory() {
+    public static IoHandlerFactory createIoHandlerFactory() {
         return HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static Channel createChannel() {
-        return HAS_EPOLL ? disablePacing(new EpollSocketChannel()) : new NioSocketChannel();
+    public static Channel createChannel(EventLoop eventLoop) {
+        return eventLoop instanceof IoEventLoop loop && loop.isIoType(EpollIoHandler.class)
+                ? disablePacing(new EpollSocketChannel())
+                : new NioSocketChannel();
     }
 
-    static ServerChannel createServerChannel() {
+    public static ServerChannel createServerChannel() {
         return HAS_EPOLL ? disablePacing(new EpollServerSocketChannel()) : new NioServerSocketChannel();
     }
 
     /** Returns read buffers that grow, for a busy socket, until one system call reads a whole batch. */
-    static RecvByteBufAllocator createReceiveAllocator() {
+    public static RecvByteBufAllocator createReceiveAllocator() {
         return new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
     }
 
