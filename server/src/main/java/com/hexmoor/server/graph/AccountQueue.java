@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The undecided entries of one account, in position order. Appending and resolving are O(1): a decided entry is folded
  * into its successor's delta, and bounds are kept only at the tail and at a {@link QueueTracker}'s cursor. The queue
- * inherits its tail's bounds, which keeps them in the same cache lines.
+ * inherits its tail's bounds, which keeps them in the same cache lines. They include the account's unordered legs in
+ * {@link PendingSums}, which precede the head.
  */
 public final class AccountQueue extends Bounds {
     final int id;
@@ -21,6 +22,10 @@ public final class AccountQueue extends Bounds {
 
     /** The committed amounts after the last entry; in an empty queue, the exact balance. */
     long tailDelta;
+
+    // The account's record in PendingSums, and its number of unordered legs.
+    int tag;
+    int unorderedCount;
 
     int entryCount;
     private int observerCount;
@@ -36,6 +41,7 @@ public final class AccountQueue extends Bounds {
 
     void reset(long newAccount, long balance) {
         account = newAccount;
+        unorderedCount = 0;
         tailDelta = balance;
         reset(balance);
         if (tracker != null) {
@@ -55,7 +61,7 @@ public final class AccountQueue extends Bounds {
         return headId == NONE;
     }
 
-    /** Returns the balance of an empty queue. */
+    /** Returns the balance of an empty queue, without its undecided unordered legs. */
     public long getBalance() {
         return tailDelta;
     }
@@ -109,12 +115,61 @@ public final class AccountQueue extends Bounds {
         pool.markDirty(this);
     }
 
+    /** Returns whether a new leg may count as preceding every entry, because none of them reads the balance. */
+    boolean acceptsUnorderedLegs() {
+        return observerCount == 0 && (tracker == null || (tracker.cursorId == NONE && !tracker.chained));
+    }
+
+    void addUnordered(long amount) {
+        unorderedCount++;
+        addUndecided(amount);
+    }
+
+    void resolveUnordered(long amount, boolean committed) {
+        unorderedCount--;
+        decide(amount, committed);
+        long applied = committed ? amount : 0;
+        if (isEmpty()) {
+            tailDelta += applied;
+        } else {
+            pool.getEntry(headId).delta += applied;
+        }
+        if (tracker != null) {
+            tracker.onAmountDecided(0, amount, committed);
+        }
+        if (needsAdvance()) {
+            pool.markDirty(this);
+        }
+    }
+
+    /** Makes an unordered leg, which the bounds already include, the head. Returns its handle. */
+    int prependUnordered(long position, long amount, int rank) {
+        Entry entry = createEntry(position, amount, rank, Entry.SETTLED, 0, 0);
+        entry.queueId = id;
+        entry.previousId = NONE;
+        entry.nextId = headId;
+        if (isEmpty()) {
+            entry.delta = tailDelta;
+            tailDelta = 0;
+            tailId = entry.id;
+        } else {
+            Entry head = pool.getEntry(headId);
+            entry.delta = head.delta;
+            head.delta = 0;
+            head.previousId = entry.id;
+        }
+        headId = entry.id;
+        entryCount++;
+        unorderedCount--;
+        return pool.getHandle(entry);
+    }
+
     /** Removes entry, whose operation is decided, and returns it to the pool. */
     void resolve(Entry entry, boolean committed) {
         long applied = committed ? entry.amount : 0;
         decide(entry.amount, committed);
         if (tracker != null) {
-            tracker.onAmountDecided(entry, committed);
+            tracker.onAmountDecided(entry.position, entry.amount, committed);
             tracker.onResolve(entry, applied);
             if (entry.closes && committed) {
                 applyClose(entry);
@@ -140,19 +195,18 @@ public final class AccountQueue extends Bounds {
     /** Keeps only the unsettled check of an entry whose operation is certain to be rejected. */
     void abortAmount(Entry entry) {
         decide(entry.amount, false);
-        requireNonNull(tracker).onAmountDecided(entry, false);
+        requireNonNull(tracker).onAmountDecided(entry.position, entry.amount, false);
         entry.amount = 0;
     }
 
     /** Returns whether {@link #advance} could do anything. */
     boolean needsAdvance() {
-        return (tracker != null && (tracker.cursorId != NONE || (tracker.chained && isEmpty())))
-                || (observerCount > 0 && pool.getEntry(headId).isBalanceRead);
+        return (tracker != null && (tracker.cursorId != NONE || (tracker.chained && isEmpty()))) || canAnswerRead();
     }
 
     /** Answers the balance reads at the head, and settles checks from the cursor on. */
     void advance(DependencyGraph graph) {
-        while (observerCount > 0 && pool.getEntry(headId).isBalanceRead) {
+        while (canAnswerRead()) {
             Entry entry = pool.getEntry(headId);
             Entry.Detail detail = entry.getDetail();
             requireNonNull(detail.observer)
@@ -164,6 +218,10 @@ public final class AccountQueue extends Bounds {
         if (tracker != null) {
             tracker.advanceCursor(graph);
         }
+    }
+
+    private boolean canAnswerRead() {
+        return observerCount > 0 && unorderedCount == 0 && pool.getEntry(headId).isBalanceRead;
     }
 
     /** Every later check is still unsettled, because none is evaluated behind an undecided close. */

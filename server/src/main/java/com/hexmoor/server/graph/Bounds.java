@@ -7,12 +7,14 @@ package com.hexmoor.server.graph;
  * is narrower than 2^63 and does not span the wrap-around; otherwise it says nothing.
  */
 sealed class Bounds permits AccountQueue {
-    private static final long MAX_WIDTH = 1L << 30;
+    static final long WIDTH_UNIT = 1L << 40;
+
+    private static final long MAX_WIDTH = (1L << 62) / WIDTH_UNIT;
 
     private long low;
     private long high;
 
-    /** The undecided magnitudes in units of 2^32, each rounded up, so that this sum cannot wrap. */
+    /** The undecided magnitudes in WIDTH_UNIT, each rounded up, so that this sum cannot wrap. */
     private long width;
 
     void reset(long balance) {
@@ -38,6 +40,13 @@ sealed class Bounds permits AccountQueue {
         width += getWidth(amount);
     }
 
+    /** Adds count undecided amounts of width 1, whose negative and positive ones have these sums. */
+    void addSums(long negativeSum, long positiveSum, int count) {
+        low += negativeSum;
+        high += positiveSum;
+        width += count;
+    }
+
     void decide(long amount, boolean committed) {
         long applied = committed ? amount : 0;
         low += applied - Math.min(amount, 0);
@@ -57,7 +66,7 @@ sealed class Bounds permits AccountQueue {
         return low - floor < (double) high - low;
     }
 
-    private static long getWidth(long amount) {
-        return (Math.abs(amount) + 0xFFFF_FFFFL) >>> 32;
+    static long getWidth(long amount) {
+        return (Math.abs(amount) + WIDTH_UNIT - 1) >>> Long.numberOfTrailingZeros(WIDTH_UNIT);
     }
 }

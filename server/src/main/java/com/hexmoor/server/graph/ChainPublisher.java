@@ -3,6 +3,7 @@ package com.hexmoor.server.graph;
 import static com.hexmoor.server.graph.IdAllocator.NONE;
 
 import com.hexmoor.server.wire.ResultStream;
+import java.util.BitSet;
 
 /**
  * Publishes what a replica's graph knows about its undecided operations: the settled reads, and for each account with
@@ -12,7 +13,13 @@ import com.hexmoor.server.wire.ResultStream;
  * the previous link, without any published link's amount, which the receiver adds itself if that link commits.
  */
 public final class ChainPublisher {
+    private static final int FILTER_MASK = (1 << 16) - 1;
+
     private final DependencyGraph graph;
+
+    /** The low bits of the handles of the unordered legs that new chains need. A collision only orders more legs. */
+    private final BitSet neededHandles = new BitSet();
+
     private long linkCount;
 
     public ChainPublisher(DependencyGraph graph) {
@@ -39,11 +46,28 @@ public final class ChainPublisher {
         graph.unpublishedReads.drainTo(out, ledger, graph);
     }
 
+    /** The graph must be drained. */
     public void publishChains(ResultStream out) {
+        orderLegsOfNewChains();
         for (QueuePool pool : graph.pools) {
             for (int index = 0; index < pool.trackers.size(); index++) {
                 publishChain(pool.trackers.get(index), out);
             }
+        }
+    }
+
+    private void orderLegsOfNewChains() {
+        for (QueuePool pool : graph.pools) {
+            for (int index = 0; index < pool.trackers.size(); index++) {
+                QueueTracker tracker = pool.trackers.get(index);
+                if (tracker.unsettledCount > 0 && tracker.queue.unorderedCount > 0) {
+                    neededHandles.set(pool.getUnorderedHandle(tracker.queue.tag) & FILTER_MASK);
+                }
+            }
+        }
+        if (!neededHandles.isEmpty()) {
+            graph.orderLegs(handle -> neededHandles.get(handle & FILTER_MASK));
+            neededHandles.clear();
         }
     }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Decision {
     public static final int NO_FAILURE = Integer.MAX_VALUE;
 
+    /** The result of {@link #packParticipants} for too many or too high ledgers. */
+    public static final long NOT_PACKED = -1;
+
     private static final int CODE_BITS = 4;
 
     private static final int PACKED_LEDGER_BITS = 12;
@@ -50,9 +53,9 @@ public final class Decision {
 
     final int id;
     int firstEntryHandle;
-    int olderId;
-    int newerId;
-    int nextInBucketId;
+
+    /** Whether the operation's checks and their amounts are in the {@link OperationLog}. */
+    boolean hasLoggedChecks;
 
     private byte participantCount;
     private long packedParticipants;
@@ -109,19 +112,30 @@ public final class Decision {
                 | (legCount == 0 ? 1L << (Rank.ACCOUNT - Long.SIZE) : 0);
     }
 
-    /** Sets the participating ledgers of an operation that has several. */
-    public void setParticipants(int[] ledgers, int count) {
-        participantCount = (byte) count;
+    /** Returns the first count ledgers in one long, or NOT_PACKED. */
+    public static long packParticipants(int[] ledgers, int count) {
         long packed = 0;
         int combinedBits = 0;
         for (int index = 0; index < count; index++) {
             packed |= (long) ledgers[index] << (index * PACKED_LEDGER_BITS);
             combinedBits |= ledgers[index];
         }
-        packedParticipants = packed;
-        if (count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0) {
+        return count > MAX_PACKED_PARTICIPANTS || combinedBits >>> PACKED_LEDGER_BITS != 0 ? NOT_PACKED : packed;
+    }
+
+    /** Sets the participating ledgers of an operation that has several. */
+    public void setParticipants(int[] ledgers, int count) {
+        participantCount = (byte) count;
+        packedParticipants = packParticipants(ledgers, count);
+        if (packedParticipants == NOT_PACKED) {
             participants = Arrays.copyOf(ledgers, count);
         }
+    }
+
+    /** The shape must be set. */
+    void setPackedParticipants(long packed) {
+        participantCount = (byte) OperationCodec.getParticipantCount(shape);
+        packedParticipants = packed;
     }
 
     /** Returns 0 for an operation on one ledger. */
@@ -223,6 +237,7 @@ public final class Decision {
         participantCount = 0;
         participants = null;
         shape = 0;
+        hasLoggedChecks = false;
         ownLow = 0;
         ownHigh = 0;
         ownFailure = NO_FAILURE;

@@ -4,21 +4,18 @@ import static com.hexmoor.server.graph.IdAllocator.NONE;
 
 import org.jspecify.annotations.Nullable;
 
-/** The undecided operations, recycled: a chained hash table by position, and a list in order of creation. */
+/**
+ * The undecided operations, and their recycled decisions. An operation whose own checks all passed gets a decision only
+ * when a caller asks for it; most are decided without one.
+ */
 final class DecisionTable {
-    private static final int MIN_BUCKETS_PER_DECISION = 4;
+    final OperationLog log = new OperationLog();
 
     private final IdAllocator ids = new IdAllocator();
-
-    /** The list is circular through the sentinel, which has id NONE. */
-    private final Decision sentinel = new Decision(NONE);
-
-    private Decision[] decisions = {sentinel};
-    private int bucketBits = 4;
-    private int[] buckets = new int[1 << bucketBits];
+    private Decision[] decisions = {};
 
     int getCount() {
-        return ids.getUsedCount();
+        return log.getOperationCount();
     }
 
     Decision getById(int id) {
@@ -27,76 +24,58 @@ final class DecisionTable {
 
     @Nullable
     Decision getOldest() {
-        return getNewer(sentinel);
+        return getByIndex(log.findOldest());
     }
 
     @Nullable
     Decision getNewer(Decision decision) {
-        return decision.newerId == NONE ? null : decisions[decision.newerId];
+        return getByIndex(log.findNewer(log.findOperation(decision.position)));
     }
 
     @Nullable
     Decision findDecision(long position) {
-        for (int id = buckets[getBucket(position)]; id != NONE; ) {
-            Decision decision = decisions[id];
-            if (decision.position == position) {
-                return decision;
-            }
-            id = decision.nextInBucketId;
-        }
-        return null;
+        return getByIndex(log.findOperation(position));
     }
 
     Decision createDecision(long position) {
-        int id = ids.allocateId();
-        if (id >= decisions.length) {
-            decisions = RecordArrays.growToInclude(decisions, id, Decision::new);
-        }
-        if (getCount() * MIN_BUCKETS_PER_DECISION > buckets.length) {
-            growBuckets();
-        }
-        Decision decision = decisions[id];
-        decision.reset(position);
-        addToBucket(decision);
-        decision.olderId = sentinel.olderId;
-        decision.newerId = NONE;
-        decisions[sentinel.olderId].newerId = id;
-        sentinel.olderId = id;
-        return decision;
+        return allocateDecision(log.appendOperation(position, 0, 0, 0, 0));
     }
 
     void removeDecision(Decision decision) {
-        int bucket = getBucket(decision.position);
-        if (buckets[bucket] == decision.id) {
-            buckets[bucket] = decision.nextInBucketId;
-        } else {
-            Decision previous = decisions[buckets[bucket]];
-            while (previous.nextInBucketId != decision.id) {
-                previous = decisions[previous.nextInBucketId];
-            }
-            previous.nextInBucketId = decision.nextInBucketId;
-        }
-        decisions[decision.olderId].newerId = decision.newerId;
-        decisions[decision.newerId].olderId = decision.olderId;
+        log.removeOperation(log.findOperation(decision.position));
         decision.position = 0;
         ids.releaseId(decision.id);
     }
 
-    /** Near positions get near buckets; adding the upper bits spreads positions whose stride is a power of two. */
-    private int getBucket(long position) {
-        return (int) (position + (position >>> bucketBits)) & (buckets.length - 1);
-    }
-
-    private void addToBucket(Decision decision) {
-        int bucket = getBucket(decision.position);
-        decision.nextInBucketId = buckets[bucket];
-        buckets[bucket] = decision.id;
-    }
-
-    private void growBuckets() {
-        buckets = new int[1 << ++bucketBits];
-        for (Decision decision = getOldest(); decision != null; decision = getNewer(decision)) {
-            addToBucket(decision);
+    private @Nullable Decision getByIndex(int index) {
+        if (index == NONE) {
+            return null;
         }
+        int id = log.getDecisionId(index);
+        return id == NONE ? expandOperation(index) : decisions[id];
+    }
+
+    private Decision allocateDecision(int index) {
+        int id = ids.allocateId();
+        if (id >= decisions.length) {
+            decisions = RecordArrays.growToInclude(decisions, id, Decision::new);
+        }
+        log.setDecisionId(index, id);
+        decisions[id].reset(log.getPosition(index));
+        return decisions[id];
+    }
+
+    private Decision expandOperation(int index) {
+        Decision decision = allocateDecision(index);
+        decision.location = log.getLocation(index);
+        decision.repairNanos = log.getRepairNanos(index);
+        decision.setShape(log.getShape(index) >>> Byte.SIZE);
+        decision.setPackedParticipants(log.getPackedParticipants(index));
+        decision.markPassed(log.getShape(index) & 0xFF);
+        for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+            decision.markPassed(log.checkRanks[check]);
+        }
+        decision.hasLoggedChecks = true;
+        return decision;
     }
 }

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * entries, which may settle further checks. Changes take effect in {@link #drain}.
  */
 public final class DependencyGraph {
-    /** The interval at which the owner should call {@link #rescan} while operations are undecided. */
-    public static final long RESCAN_INTERVAL_NANOS = 10_000_000;
+    /** The result of {@link #decidePassedOperation} if it did nothing. */
+    public static final long NO_LOCATION = -1;
+
+    private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
+
+    /** Older operations than this many have their legs ordered by a search, so that no search visits them again. */
+    private static final int MAX_SEARCHED_OPERATIONS = 16_384;
 
     /** Receives the graph's results. */
     public interface Listener {
@@ -36,12 +42,15 @@ public final class DependencyGraph {
     private final boolean publishesReads;
     private final int poolIndexBits;
     private final DecisionTable decisions = new DecisionTable();
+    private final OperationLog log = decisions.log;
     private final IntArrayList readyIds = new IntArrayList();
     private final ByteReader readsReader = new ByteReader();
     private final Bounds rescanBounds = new Bounds();
 
     /** By entry handle, the next entry of the same decision. Deciding thus reads no entry, which a worker may cache. */
     private int[] nextHandles = new int[16];
+
+    private long nextRescanNanos;
 
     /** The pools must have no entries yet. */
     public DependencyGraph(List<QueuePool> pools, boolean publishesReads, Listener listener) {
@@ -76,6 +85,34 @@ public final class DependencyGraph {
     /** Creates a decision that waits for every rank until it is given a shape. */
     public Decision createDecision(long position) {
         return decisions.createDecision(position);
+    }
+
+    /**
+     * Adds an operation on several ledgers whose id check, at idRank, and other own checks all passed. The caller
+     * publishes that, and adds each of the other checks by {@link #addPassedCheck}.
+     */
+    public void addPassedOperation(
+            long position, long location, long repairNanos, int shape, int idRank, long packedParticipants) {
+        log.appendOperation(position, location, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
+    }
+
+    /** handle is from {@link PendingSums#addPassedLeg}, or 0 for a check without an amount. */
+    public void addPassedCheck(int rank, int handle, long amount) {
+        log.appendCheck(rank, handle, amount);
+    }
+
+    /**
+     * Decides a passed operation and returns its location, without calling the listener. Returns NO_LOCATION if the
+     * operation is unknown or has a {@link Decision}.
+     */
+    public long decidePassedOperation(long position, boolean committed) {
+        int index = log.findOperation(position);
+        if (index == NONE || log.getDecisionId(index) != NONE) {
+            return NO_LOCATION;
+        }
+        decideLoggedChecks(index, committed);
+        log.removeOperation(index);
+        return log.getLocation(index);
     }
 
     /** Makes an entry, by the handle that its queue returned, part of decision. */
@@ -146,12 +183,24 @@ public final class DependencyGraph {
         updateReadyDecisions();
         int entryCount = 0;
         for (QueuePool pool : pools) {
-            entryCount += pool.decidedIds.size();
+            entryCount += pool.getDecidedCount();
         }
         if (entryCount >= minEntryCount) {
             workers.runAll(pools.length, index -> pools[index].resolveDecidedEntries());
         }
         drain();
+    }
+
+    /** Rescans at intervals while operations are undecided, and returns when to call again. */
+    public long rescanIfDue(long nowNanos) {
+        if (getUndecidedCount() == 0) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextRescanNanos) {
+            nextRescanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
+            rescan();
+        }
+        return nextRescanNanos;
     }
 
     /** Settles what it can behind the checks that have not moved since the last call, and drains. */
@@ -214,6 +263,42 @@ public final class DependencyGraph {
         return requireNonNull(decisions.findDecision(position));
     }
 
+    /** Makes entries of at least the unordered legs whose handles satisfy isSelected. The graph must be drained. */
+    void orderLegs(IntPredicate isSelected) {
+        int firstRecentIndex = log.getLimitIndex() - MAX_SEARCHED_OPERATIONS;
+        int firstIndex = Math.max(log.firstUnorderedIndex, log.findOldest());
+        for (int index = log.findNewer(firstIndex - 1); index != NONE; index = log.findNewer(index)) {
+            for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+                int handle = log.checkHandles[check];
+                if (handle < 0 && (index < firstRecentIndex || isSelected.test(handle))) {
+                    log.checkHandles[check] = getSums(handle)
+                            .orderLeg(
+                                    ~handle >>> poolIndexBits,
+                                    log.getPosition(index),
+                                    log.checkRanks[check],
+                                    log.checkAmounts[check]);
+                }
+            }
+        }
+        log.firstUnorderedIndex = Math.max(firstIndex, firstRecentIndex);
+    }
+
+    private PendingSums getSums(int unorderedHandle) {
+        return requireNonNull(getPool(~unorderedHandle).sums);
+    }
+
+    private void decideLoggedChecks(int index, boolean committed) {
+        for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
+            int handle = log.checkHandles[check];
+            if (handle < 0) {
+                getSums(handle).decideLeg(~handle >>> poolIndexBits, log.checkAmounts[check], committed);
+            } else if (handle != NONE) {
+                decideEntry(handle, committed);
+            }
+            log.checkHandles[check] = NONE;
+        }
+    }
+
     private QueuePool getPool(int entryHandle) {
         return pools[entryHandle & ((1 << poolIndexBits) - 1)];
     }
@@ -252,6 +337,9 @@ public final class DependencyGraph {
                         .formatted(decision.position, decision.knownOutcome, decision.failure));
             }
             outcome = decision.knownOutcome;
+        }
+        if (decision.hasLoggedChecks && (outcome != Outcome.UNDECIDED || decision.failure != Decision.NO_FAILURE)) {
+            decideLoggedChecks(log.findOperation(decision.position), outcome == Outcome.COMMITTED);
         }
         if (outcome != Outcome.UNDECIDED) {
             for (int handle = decision.firstEntryHandle; handle != NONE; handle = nextHandles[handle]) {

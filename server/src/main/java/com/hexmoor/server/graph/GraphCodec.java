@@ -11,6 +11,7 @@ public final class GraphCodec {
 
     /** Encodes a drained graph. */
     public static void encode(DependencyGraph graph, ByteWriter out) {
+        graph.orderLegs(handle -> true);
         var ownReads = new ByteWriter();
         out.writeVarint(graph.getUndecidedCount());
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Allocates the ids of pooled records in ring order, so that records that are created together are adjacent in memory;
  * a free list would scatter them. The ring spans 1.5 times the ids in use, which makes allocation amortized O(1).
  */
-final class IdAllocator {
+final class IdAllocator extends Padded {
     /** Never allocated; it ends a list. */
     static final int NONE = 0;
 

@@ -35,7 +35,9 @@ public final class LegRead {
     /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */
     public static long evaluate(long low, long high, long minimum, long maximum, int code) {
         if (low >= minimum && high <= maximum) {
-            return minimum == Long.MIN_VALUE ? PASSED : saturate(low - minimum) << CODE_BITS;
+            // The mask gives PASSED if there is no minimum; a branch between debits and credits is unpredictable.
+            long distance = minimum - Long.MIN_VALUE;
+            return saturate(low - minimum) << CODE_BITS & (distance | -distance) >> 63;
         }
         if (high < minimum) {
             return -saturate(minimum - high) << CODE_BITS | code;
@@ -44,6 +46,6 @@ public final class LegRead {
     }
 
     private static long saturate(long unsignedMargin) {
-        return Long.compareUnsigned(unsignedMargin, MAX_MARGIN) > 0 ? MAX_MARGIN : unsignedMargin;
+        return Math.min(unsignedMargin ^ Long.MIN_VALUE, MAX_MARGIN ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     }
 }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queues and entries of one worker's accounts, recycled. One thread uses it at a time. Outside the pool, an entry
- * is named by a positive handle: its id above the pool's index in the graph.
+ * is named by a positive handle: its id above the pool's index in the graph. An unordered leg's handle is the
+ * complement of the same for its account's tag.
  */
 public final class QueuePool {
     /** What the owner of the accounts does when their queues change. A worker may call it. */
@@ -17,12 +19,7 @@ public final class QueuePool {
 
         /** A close of queue's account has committed. */
         void onClosed(AccountQueue queue, long overdraftLimit);
-
-        /** The queues of the first count accounts may be about to become empty. The owner may overwrite accounts. */
-        default void prefetchAccounts(long[] accounts, int count) {}
     }
-
-    private static final int PREFETCH_RUN = 128;
 
     final boolean exactOnly;
     final Owner owner;
@@ -32,8 +29,9 @@ public final class QueuePool {
     /** The entries that {@link #resolveDecidedEntries} will resolve: the id if committed, or else its complement. */
     final IntArrayList decidedIds = new IntArrayList();
 
-    /** Keeps the prefetching loads from being optimized away. */
-    long prefetchSum;
+    /** Null on a relay, whose chains are ordered. */
+    @Nullable
+    PendingSums sums;
 
     // Set by the graph.
     int index;
@@ -41,7 +39,6 @@ public final class QueuePool {
 
     private final IdAllocator queueIds = new IdAllocator();
     private final IdAllocator entryIds = new IdAllocator();
-    private final long[] prefetchAccounts = new long[PREFETCH_RUN];
     private AccountQueue[] queues = {};
     private Entry[] entries = {new Entry(IdAllocator.NONE)};
 
@@ -50,11 +47,11 @@ public final class QueuePool {
         this.owner = owner;
     }
 
-    public AccountQueue getQueue(int id) {
+    AccountQueue getQueue(int id) {
         return queues[id];
     }
 
-    /** Returns an empty queue. Its id is never 0, so that an account's tag can mean "no queue". */
+    /** Returns an empty queue. */
     public AccountQueue takeQueue(long account, long balance) {
         int id = queueIds.allocateId();
         if (id >= queues.length) {
@@ -70,26 +67,7 @@ public final class QueuePool {
         queueIds.releaseId(queue.id);
     }
 
-    /**
-     * Evaluates a check as if undecided debits and credits of the given total magnitudes followed the account's queue,
-     * or followed balance if queueId is 0. A magnitude of Long.MAX_VALUE stands for any larger one.
-     */
-    public long evaluateWidened(
-            int queueId, long balance, long debits, long credits, long minimum, long maximum, int code) {
-        var widenedBounds = new Bounds();
-        if (queueId == IdAllocator.NONE) {
-            widenedBounds.reset(balance);
-        } else if (queues[queueId].hasUndecidedClose()) {
-            return LegRead.UNSETTLED;
-        } else {
-            widenedBounds.copyFrom(queues[queueId]);
-        }
-        widenedBounds.addUndecided(-debits);
-        widenedBounds.addUndecided(credits);
-        return widenedBounds.evaluate(minimum, maximum, code, exactOnly);
-    }
-
-    public void visitQueues(Consumer<AccountQueue> visitor) {
+    void visitQueues(Consumer<AccountQueue> visitor) {
         for (AccountQueue queue : queues) {
             if (!queue.isEmpty()) {
                 visitor.accept(queue);
@@ -103,6 +81,14 @@ public final class QueuePool {
 
     int getHandle(Entry entry) {
         return entry.id << indexBits | index;
+    }
+
+    int getUnorderedHandle(int tag) {
+        return ~(tag << indexBits | index);
+    }
+
+    int getDecidedCount() {
+        return decidedIds.size() + (sums == null ? 0 : sums.getDecidedCount());
     }
 
     Entry takeEntry() {
@@ -119,21 +105,12 @@ public final class QueuePool {
 
     /** Touches only this pool and its owner, so pools may run it concurrently. */
     void resolveDecidedEntries() {
-        for (int start = 0; start < decidedIds.size(); start += PREFETCH_RUN) {
-            int count = Math.min(decidedIds.size() - start, PREFETCH_RUN);
-            long sum = 0;
-            // This short loop overlaps the cache misses of entries and queues, and the owner's those of accounts.
-            for (int item = 0; item < count; item++) {
-                Entry entry = getDecidedEntry(start + item);
-                AccountQueue queue = queues[entry.queueId];
-                prefetchAccounts[item] = queue.account;
-                sum += entries[entry.nextId].delta + queue.entryCount;
-            }
-            prefetchSum += sum;
-            owner.prefetchAccounts(prefetchAccounts, count);
-            for (int item = start; item < start + count; item++) {
-                resolveEntry(getDecidedEntry(item), decidedIds.getInt(item) > 0);
-            }
+        if (sums != null) {
+            sums.resolveDecidedLegs();
+        }
+        for (int item = 0; item < decidedIds.size(); item++) {
+            int decidedId = decidedIds.getInt(item);
+            resolveEntry(entries[decidedId < 0 ? ~decidedId : decidedId], decidedId > 0);
         }
         decidedIds.clear();
     }
@@ -143,11 +120,6 @@ public final class QueuePool {
             queue.dirty = true;
             dirtyIds.addInt(queue.id);
         }
-    }
-
-    private Entry getDecidedEntry(int item) {
-        int decidedId = decidedIds.getInt(item);
-        return entries[decidedId < 0 ? ~decidedId : decidedId];
     }
 
     private void resolveEntry(Entry entry, boolean committed) {

@@ -58,12 +58,12 @@ final class QueueTracker {
         }
     }
 
-    void onAmountDecided(Entry entry, boolean committed) {
+    void onAmountDecided(long position, long amount, boolean committed) {
         if (cursorId != NONE) {
             changedSinceRescan = true;
             // Positions suffice: of one operation's entries in a queue, only the last has an amount.
-            if (entry.position < queue.pool.getEntry(cursorId).position) {
-                cursorBounds.decide(entry.amount, committed);
+            if (position < queue.pool.getEntry(cursorId).position) {
+                cursorBounds.decide(amount, committed);
             }
         }
     }

@@ -6,6 +6,8 @@ import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.Padded;
+import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.storage.AccountTable;
@@ -15,20 +17,19 @@ import java.math.BigInteger;
 /**
  * The accounts that one worker owns, and the rules for checking and changing them.
  *
- * <p>While an account has a queue, the queue holds its balance. Its limit and state stay in the table, as of the last
+ * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as of the last
  * executed operation and assuming that no undecided close commits.
  */
-final class AccountShard implements QueuePool.Owner {
-    private static final int PREFETCH_RUN = 512;
-
+final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.Store {
     final AccountTable table = new AccountTable();
     final QueuePool queues;
+    final PendingSums sums;
     final PlanVolumes volumes = new PlanVolumes();
 
-    private final long[] prefetchNumbers = new long[PREFETCH_RUN];
-
-    /** Keeps the prefetching loads from being optimized away. */
-    long prefetchSum;
+    // The interval that a check's balance must lie in, and the code otherwise; see loadInterval.
+    private long minimum;
+    private long maximum;
+    private int code;
 
     // The opening balances since start, as sums of their upper and lower halves, which cannot wrap.
     private long issuedUpper;
@@ -36,6 +37,7 @@ final class AccountShard implements QueuePool.Owner {
 
     AccountShard(Scheduling scheduling) {
         queues = new QueuePool(scheduling, this);
+        sums = new PendingSums(queues, this);
     }
 
     static int getShard(long account, int shardCount) {
@@ -46,108 +48,103 @@ final class AccountShard implements QueuePool.Owner {
         return BigInteger.valueOf(issuedUpper).shiftLeft(32).add(BigInteger.valueOf(issuedLower));
     }
 
-    /** Loads the checks' accounts. Independent loads overlap cache misses, which evaluation would take one at a time. */
-    void prefetchAccounts(PlanShard planShard) {
-        for (int start = 0; start < planShard.checkCount; start += PREFETCH_RUN) {
-            int count = Math.min(planShard.checkCount - start, PREFETCH_RUN);
-            for (int item = 0; item < count; item++) {
-                prefetchNumbers[item] = planShard.checks[start + item].account;
-            }
-            prefetchAccounts(prefetchNumbers, count);
-        }
-    }
-
-    /** Loads the accounts of evaluated checks again; another worker may have evaluated them. */
-    void prefetchSlots(PlanShard planShard) {
-        long sum = 0;
-        for (int index = 0; index < planShard.checkCount; index++) {
-            long slot = planShard.checks[index].slot;
-            sum += slot < 0 ? 0 : table.getBalance(slot) + table.getQueue(slot);
-        }
-        prefetchSum += sum;
-    }
-
-    /** Sets check's read as of the last executed operation, and changes nothing. */
-    void evaluate(PlannedCheck check) {
-        if (!prepareCheck(check)) {
-            return;
-        }
-        int queueId = table.getQueue(check.slot);
-        if (queueId == 0) {
-            long balance = table.getBalance(check.slot);
-            check.read = LegRead.evaluate(balance, balance, check.minimum, check.maximum, check.code);
-        } else {
-            check.read = queues.getQueue(queueId).evaluate(check.minimum, check.maximum, check.code);
-        }
-    }
-
-    /** Like {@link #evaluate}, as if the amounts in volumes were undecided; then adds check's amount to them. */
-    void evaluateWithVolumes(PlannedCheck check) {
-        if (!prepareCheck(check)) {
-            return;
-        }
-        int offset = volumes.getOffset(check.account);
-        check.read = queues.evaluateWidened(
-                table.getQueue(check.slot),
-                table.getBalance(check.slot),
-                volumes.getDebits(offset),
-                volumes.getCredits(offset),
-                check.minimum,
-                check.maximum,
-                check.code);
-        if (!LegRead.isFailure(check.read)) {
-            volumes.addAmount(offset, check.amount);
-        }
-    }
-
-    /** Applies the effect of an evaluated check whose operation is committed. */
-    void apply(PlannedCheck check) {
-        long slot = check.slot;
-        if (check.kind == PlannedCheck.LEG) {
-            int queueId = table.getQueue(slot);
-            if (queueId == 0) {
-                table.setBalance(slot, table.getBalance(slot) + check.amount);
-            } else {
-                queues.getQueue(queueId).addCommitted(check.amount);
-            }
-        } else if (check.kind == PlannedCheck.OPEN) {
-            table.insert(check.account, check.amount, check.overdraftLimit, check.state);
-            issuedUpper += check.amount >> 32;
-            issuedLower += check.amount & 0xFFFF_FFFFL;
-        } else if (check.kind == PlannedCheck.UPDATE) {
-            table.setTerms(
-                    slot, getNewLimit(check), check.state == Operation.UNCHANGED ? table.getState(slot) : check.state);
-        }
+    /** Sets the slots of the checks in this shard's region. */
+    void findSlots(PlanChecks checks, int shardIndex) {
+        table.findAll(
+                checks.accounts,
+                checks.slots,
+                checks.regions.getStart(shardIndex),
+                checks.regions.getLimit(shardIndex));
     }
 
     /**
-     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it.
-     *
-     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     * Sets and returns check's read as of the last executed operation, as if undecided debits and credits of the given
+     * magnitudes followed it. Changes no account.
      */
-    void enqueue(PlannedCheck check, long position, boolean rejected) {
-        boolean unsettled = check.read == LegRead.UNSETTLED;
-        long amount = rejected ? 0 : check.amount;
-        if (!unsettled && (amount == 0 || LegRead.isFailure(check.read))) {
+    long evaluate(PlanChecks checks, int check, long debits, long credits) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        long read;
+        if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
+            loadLegInterval(slot, checks.amounts[check]);
+            read = sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+        } else {
+            read = evaluateUncommon(checks, check, debits, credits);
+        }
+        checks.reads[check] = read;
+        return read;
+    }
+
+    /** Like {@link #evaluate}, as if the amounts in volumes were undecided; then adds check's amount to them. */
+    long evaluateWithVolumes(PlanChecks checks, int check) {
+        int offset = volumes.getOffset(checks.accounts[check]);
+        long read = evaluate(checks, check, volumes.getDebits(offset), volumes.getCredits(offset));
+        if (!LegRead.isFailure(read)) {
+            volumes.addAmount(offset, checks.amounts[check]);
+        }
+        return read;
+    }
+
+    /** Applies the effect of an evaluated check whose operation is committed. */
+    void apply(PlanChecks checks, int check) {
+        if (checks.getKind(check) != PlanChecks.LEG) {
+            applyAdministration(checks, check);
             return;
         }
-        AccountQueue queue = getOrCreateQueue(check.account, check.slot);
-        int code = unsettled ? check.code : Entry.SETTLED;
-        if (check.kind == PlannedCheck.UPDATE && check.state == Operation.STATE_CLOSED) {
-            check.entryHandle = queue.appendClose(position, code, check.minimum, check.maximum, getNewLimit(check));
-            return;
-        }
-        check.entryHandle = queue.append(position, amount, check.rank, code, check.minimum, check.maximum);
-        if (check.kind == PlannedCheck.UPDATE && check.code != Outcome.ACCOUNT_CLOSED) {
-            // Only an undecided close can still reject this update, and that close would restore the limit.
-            apply(check);
+        long slot = checks.slots[check];
+        AccountQueue queue = sums.findQueue(table.getTag(slot));
+        if (queue == null) {
+            table.addToBalance(slot, checks.amounts[check]);
+        } else {
+            queue.addCommitted(checks.amounts[check]);
         }
     }
 
-    /** Returns the limit and frozen flag of an evaluated check's account, as the history stores them for an update. */
-    long getPackedTerms(PlannedCheck check) {
-        return table.getOverdraftLimit(check.slot)
-                | (table.getState(check.slot) == Operation.STATE_FROZEN ? Long.MIN_VALUE : 0);
+    /** Adds the amount of a check whose operation has passed all checks on this ledger, and sets its handle. */
+    void addPassedCheck(PlanChecks checks, int check, long position) {
+        long slot = checks.slots[check];
+        long amount = checks.amounts[check];
+        checks.handles[check] = amount == 0
+                ? PlanChecks.NO_HANDLE
+                : sums.addPassedLeg(
+                        getOrCreateTag(checks.accounts[check], slot),
+                        table.getBalance(slot),
+                        position,
+                        checks.getRank(check),
+                        amount);
+    }
+
+    /**
+     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it, and sets its handle.
+     *
+     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     */
+    void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
+        boolean unsettled = checks.reads[check] == LegRead.UNSETTLED;
+        long amount = rejected ? 0 : checks.amounts[check];
+        if (!unsettled && (amount == 0 || LegRead.isFailure(checks.reads[check]))) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+            return;
+        }
+        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
+        loadInterval(checks, check);
+        int entryCode = unsettled ? code : Entry.SETTLED;
+        boolean updates = checks.getKind(check) == PlanChecks.UPDATE;
+        if (updates && checks.getState(check) == Operation.STATE_CLOSED) {
+            checks.handles[check] =
+                    queue.appendClose(position, entryCode, minimum, maximum, getNewLimit(checks, check));
+            return;
+        }
+        checks.handles[check] = queue.append(position, amount, checks.getRank(check), entryCode, minimum, maximum);
+        if (updates && code != Outcome.ACCOUNT_CLOSED) {
+            // Only an undecided close can still reject this update, and that close would restore the limit.
+            applyAdministration(checks, check);
+        }
+    }
+
+    /** Returns the limit and frozen flag of an account, as the history stores them for an update. */
+    long getPackedTerms(long slot) {
+        return table.getOverdraftLimit(slot) | (table.getState(slot) == Operation.STATE_FROZEN ? Long.MIN_VALUE : 0);
     }
 
     /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
@@ -155,39 +152,51 @@ final class AccountShard implements QueuePool.Owner {
         long slot = table.find(account);
         if (slot < 0) {
             observer.onBalance(token, account, 0, 0, ResultStream.STATE_NOT_FOUND);
-        } else if (table.getQueue(slot) == 0) {
+        } else if (table.getTag(slot) == 0) {
             observer.onBalance(
                     token, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
         } else {
-            queues.getQueue(table.getQueue(slot))
+            getOrCreateQueue(account, slot)
                     .observe(observer, token, table.getOverdraftLimit(slot), table.getState(slot));
         }
     }
 
     int countWaitingReads(long account) {
         long slot = table.find(account);
-        int queueId = slot < 0 ? 0 : table.getQueue(slot);
-        return queueId == 0 ? 0 : queues.getQueue(queueId).getObserverCount();
+        AccountQueue queue = slot < 0 ? null : sums.findQueue(table.getTag(slot));
+        return queue == null ? 0 : queue.getObserverCount();
     }
 
     /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
     AccountQueue restoreQueue(long account) {
-        AccountQueue queue = queues.takeQueue(account, 0);
-        table.setQueue(table.find(account), queue.getId());
-        return queue;
+        return sums.getOrCreateQueue(getOrCreateTag(account, table.find(account)), 0);
     }
 
     @Override
-    public void prefetchAccounts(long[] accounts, int count) {
-        prefetchSum += table.prefetchAll(accounts, count);
+    public long getBalance(long account) {
+        return table.getBalance(table.find(account));
+    }
+
+    @Override
+    public void findSlots(long[] accounts, long[] slots, int count) {
+        table.findAll(accounts, slots, 0, count);
+    }
+
+    @Override
+    public void addToBalance(long slot, long amount) {
+        table.addToBalance(slot, amount);
+    }
+
+    @Override
+    public void clearTag(long slot) {
+        table.setTag(slot, 0);
     }
 
     @Override
     public void onEmpty(AccountQueue queue) {
         long slot = table.find(queue.getAccount());
         table.setBalance(slot, queue.getBalance());
-        table.setQueue(slot, 0);
-        queues.releaseQueue(queue);
+        table.setTag(slot, sums.releaseQueue(queue));
     }
 
     @Override
@@ -195,58 +204,81 @@ final class AccountShard implements QueuePool.Owner {
         table.setTerms(table.find(queue.getAccount()), overdraftLimit, Operation.STATE_CLOSED);
     }
 
-    /** Sets check's slot and interval, and returns true; if no balance matters, sets its read and returns false. */
-    private boolean prepareCheck(PlannedCheck check) {
-        check.slot = table.find(check.account);
-        if (check.slot < 0 || check.kind == PlannedCheck.OPEN) {
+    private long evaluateUncommon(PlanChecks checks, int check, long debits, long credits) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        if (kind == PlanChecks.OPEN || kind == PlanChecks.NETTED_LEG) {
             // The id check has already rejected a second open.
-            check.read =
-                    check.kind == PlannedCheck.OPEN ? LegRead.PASSED : LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
-            return false;
+            return LegRead.PASSED;
         }
-        if (check.kind != PlannedCheck.CONDITION) {
-            setInterval(check, check.slot);
+        if (slot < 0) {
+            return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
         }
-        return true;
+        loadInterval(checks, check);
+        return sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+    }
+
+    private void applyAdministration(PlanChecks checks, int check) {
+        if (checks.getKind(check) == PlanChecks.OPEN) {
+            long balance = checks.amounts[check];
+            table.insert(checks.accounts[check], balance, checks.getOverdraftLimit(check), checks.getState(check));
+            issuedUpper += balance >> 32;
+            issuedLower += balance & 0xFFFF_FFFFL;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            long slot = checks.slots[check];
+            int state = checks.getState(check);
+            table.setTerms(
+                    slot, getNewLimit(checks, check), state == Operation.UNCHANGED ? table.getState(slot) : state);
+        }
+    }
+
+    private int getOrCreateTag(long account, long slot) {
+        int tag = table.getTag(slot);
+        if (tag == 0) {
+            tag = sums.createTag(account);
+            table.setTag(slot, tag);
+        }
+        return tag;
     }
 
     private AccountQueue getOrCreateQueue(long account, long slot) {
-        int queueId = table.getQueue(slot);
-        if (queueId != 0) {
-            return queues.getQueue(queueId);
-        }
-        AccountQueue queue = queues.takeQueue(account, table.getBalance(slot));
-        table.setQueue(slot, queue.getId());
-        return queue;
+        return sums.getOrCreateQueue(getOrCreateTag(account, slot), table.getBalance(slot));
     }
 
-    private long getNewLimit(PlannedCheck update) {
-        return update.overdraftLimit == Operation.UNCHANGED
-                ? table.getOverdraftLimit(update.slot)
-                : update.overdraftLimit;
+    private long getNewLimit(PlanChecks checks, int update) {
+        long limit = checks.getOverdraftLimit(update);
+        return limit == Operation.UNCHANGED ? table.getOverdraftLimit(checks.slots[update]) : limit;
     }
 
-    /** States a leg's or an update's check as an interval for the balance; (1, 0) is the empty interval. */
-    private void setInterval(PlannedCheck check, long slot) {
-        int state = table.getState(slot);
-        if (state == Operation.STATE_CLOSED) {
-            setInterval(check, 1, 0, Outcome.ACCOUNT_CLOSED);
-        } else if (check.kind == PlannedCheck.UPDATE) {
-            boolean closes = check.state == Operation.STATE_CLOSED;
-            setInterval(check, closes ? 0 : Long.MIN_VALUE, closes ? 0 : Long.MAX_VALUE, Outcome.BALANCE_NOT_ZERO);
-        } else if (check.amount >= 0) {
-            setInterval(check, Long.MIN_VALUE, Long.MAX_VALUE - check.amount, Outcome.BALANCE_OVERFLOW);
-        } else if (state == Operation.STATE_FROZEN) {
-            setInterval(check, 1, 0, Outcome.ACCOUNT_FROZEN);
+    /** States a check of an existing account as an interval for the balance; (1, 0) is the empty interval. */
+    private void loadInterval(PlanChecks checks, int check) {
+        int state = table.getState(checks.slots[check]);
+        if (checks.getKind(check) == PlanChecks.CONDITION) {
+            setInterval(checks.getMinimum(check), checks.getMaximum(check), Outcome.CONDITION_FAILED);
+        } else if (state == Operation.STATE_CLOSED) {
+            setInterval(1, 0, Outcome.ACCOUNT_CLOSED);
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            boolean closes = checks.getState(check) == Operation.STATE_CLOSED;
+            setInterval(closes ? 0 : Long.MIN_VALUE, closes ? 0 : Long.MAX_VALUE, Outcome.BALANCE_NOT_ZERO);
+        } else if (state == Operation.STATE_FROZEN && checks.amounts[check] < 0) {
+            setInterval(1, 0, Outcome.ACCOUNT_FROZEN);
         } else {
-            setInterval(
-                    check, -table.getOverdraftLimit(slot) - check.amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
+            loadLegInterval(checks.slots[check], checks.amounts[check]);
         }
     }
 
-    private static void setInterval(PlannedCheck check, long minimum, long maximum, int code) {
-        check.minimum = minimum;
-        check.maximum = maximum;
-        check.code = code;
+    /** Selects by a mask, because a shard's debits and credits alternate at random. */
+    private void loadLegInterval(long slot, long amount) {
+        long debitMask = amount >> 63;
+        setInterval(
+                ((-table.getOverdraftLimit(slot) - amount) & debitMask) | (Long.MIN_VALUE & ~debitMask),
+                Long.MAX_VALUE - (amount & ~debitMask),
+                (Outcome.INSUFFICIENT_FUNDS & (int) debitMask) | (Outcome.BALANCE_OVERFLOW & ~(int) debitMask));
+    }
+
+    private void setInterval(long newMinimum, long newMaximum, int newCode) {
+        minimum = newMinimum;
+        maximum = newMaximum;
+        code = newCode;
     }
 }

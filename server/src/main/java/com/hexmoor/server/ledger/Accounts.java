@@ -31,13 +31,16 @@ final class Accounts {
         return Arrays.stream(shards).map(shard -> shard.queues).toList();
     }
 
+    /** Returns the accounts that have undecided amounts or a queue. */
     LongArrayList listQueuedAccounts() {
         var numbers = new LongArrayList();
-        getQueuePools().forEach(pool -> pool.visitQueues(queue -> numbers.addLong(queue.getAccount())));
+        for (AccountShard shard : shards) {
+            shard.sums.visitAccounts(numbers::addLong);
+        }
         return numbers;
     }
 
-    /** Returns the hash of the tables, which is the hash of the accounts when none has a queue. */
+    /** Returns the hash of the tables, which is the hash of the accounts when none has a tag. */
     long getHash() {
         return Arrays.stream(shards).mapToLong(shard -> shard.table.getHash()).sum();
     }

@@ -42,18 +42,12 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     }
 
     /** Returns the outcome of an evaluated operation, if it is known or follows from this ledger's reads alone. */
-    static int decideAlone(Plan plan, PlannedOperation operation) {
-        int failure = operation.expired ? Decision.encodeFailure(Rank.EXPIRY, EXPIRED_READ) : Decision.NO_FAILURE;
-        boolean complete = !operation.multiLedger;
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.getCheck(index);
-            if (check.read < 0) {
-                complete &= check.read != LegRead.UNSETTLED;
-                failure = Math.min(failure, Decision.encodeFailure(check.rank, check.read));
-            }
-        }
+    static int decideAlone(Plan plan, int operation) {
+        int failure = findFailure(plan, operation);
+        boolean complete =
+                !plan.isMultiLedger(operation) && PlanResults.findTightestRead(plan, operation) != LegRead.UNSETTLED;
         int outcome = complete ? Decision.toOutcome(failure) : Outcome.UNDECIDED;
-        int known = operation.knownOutcome;
+        int known = plan.getKnownOutcome(operation);
         if (known == Outcome.UNDECIDED) {
             return outcome;
         }
@@ -61,71 +55,36 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
                 ? outcome != known
                 : Outcome.isDuplicate(known) || (known == Outcome.COMMITTED && failure != Decision.NO_FAILURE)) {
             throw new CorruptDataException("position=%d has outcome=%d in a history, but failure=%d here"
-                    .formatted(operation.position, known, failure));
+                    .formatted(plan.getPosition(operation), known, failure));
         }
         return known;
     }
 
-    /** Starts the decision of an evaluated operation whose checks are enqueued. */
-    void startDecision(Plan plan, PlannedOperation operation) {
-        Decision decision = createDecision(operation);
-        decision.setShape(operation.shape);
-        if (operation.multiLedger) {
-            reader.wrap(plan.input.bytes, operation.bodyOffset, operation.bodyLength);
-            decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
-        } else {
-            graph.addOwnRead(decision, Rank.SHAPE, operation.shape);
-        }
-        long tightestRead = findTightestRead(plan, operation);
-        boolean passed = operation.multiLedger && tightestRead >= 0;
-        if (passed) {
-            results.addPassed(operation.position, operation.idRank, tightestRead);
-        }
-        addRead(decision, operation.idRank, LegRead.PASSED, passed);
-        if (operation.expired) {
-            graph.addOwnRead(decision, Rank.EXPIRY, EXPIRED_READ);
-        }
-        for (long legs = operation.nettedLegs; legs != 0; legs &= legs - 1) {
-            addRead(decision, Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs), LegRead.PASSED, passed);
-        }
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.getCheck(index);
-            if (check.entryHandle != PlannedCheck.NO_ENTRY) {
-                graph.attach(decision, check.entryHandle);
-            }
-            if (check.read != LegRead.UNSETTLED) {
-                addRead(decision, check.rank, check.read, passed);
-            }
-        }
+    /** Returns whether an evaluated operation is certain to be rejected. */
+    static boolean isRejected(Plan plan, int operation) {
+        return findFailure(plan, operation) != Decision.NO_FAILURE;
     }
 
-    /** Decides an operation whose id was already claimed. It has no effect, so it blocks nothing. */
-    void decideRepeat(PlannedOperation operation, boolean inHistory) {
-        if (!operation.sameContent) {
-            boolean opens = operation.type == Operation.OPEN_ACCOUNT;
-            finish(operation, opens ? Outcome.ACCOUNT_EXISTS : Outcome.ID_CONFLICT, inHistory);
-            return;
+    /**
+     * Takes over the results of a plan, which lies in one range of the outcome hash.
+     *
+     * @param allEnqueued whether operations that can be decided alone have entries too
+     */
+    void decideRemaining(PlanResults planResults, boolean allEnqueued) {
+        Plan plan = planResults.plan;
+        if (plan.operationCount > 0) {
+            outcomeHash.addHash(plan.getPosition(0), planResults.committedHash);
+            decidedCount += plan.operationCount - planResults.remainingCount;
         }
-        if (!inHistory) {
-            history.setAuxiliary(operation.location, operation.originalLocation);
-        }
-        history.read(operation.originalLocation, record);
-        if (Outcome.isDuplicate(operation.knownOutcome)
-                && operation.knownOutcome == Outcome.markDuplicate(record.outcome)) {
-            if (!inHistory) {
-                history.setOutcome(operation.location, operation.knownOutcome);
+        for (int item = 0; item < planResults.remainingCount; item++) {
+            int operation = planResults.remainingOperations[item];
+            if (plan.routes[operation] == Plan.REMOTE) {
+                addPassedOperation(plan, operation);
+            } else if (plan.isRepeat[operation]) {
+                decideRepeat(plan, operation);
+            } else {
+                decideGeneral(plan, operation, allEnqueued);
             }
-            publishOutcome(operation.position, operation.knownOutcome, record.position, record.timeMillis);
-            return;
-        }
-        Decision duplicate = createDecision(operation);
-        duplicate.originalPosition = record.position;
-        duplicate.originalTimeMillis = record.timeMillis;
-        if (!waitForOriginal(duplicate)) {
-            if (record.outcome == Outcome.UNDECIDED) {
-                throw new CorruptDataException("the history lacks the outcome of position=" + record.position);
-            }
-            decideDuplicate(duplicate, record.outcome);
         }
     }
 
@@ -140,16 +99,9 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         return true;
     }
 
-    void finish(PlannedOperation operation, int outcome, boolean inHistory) {
-        if (!inHistory || operation.knownOutcome == Outcome.UNDECIDED) {
-            history.setOutcome(operation.location, outcome);
-        }
-        publishOutcome(operation.position, outcome, 0, 0);
-    }
-
     /** Reports an outcome that is already in the history. */
-    void publishOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        outcomeHash.addOutcome(position, outcome);
+    private void publishOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        outcomeHash.addHash(position, OutcomeHash.hashOutcome(position, outcome));
         results.addOutcome(position, outcome, originalPosition, originalTimeMillis);
         decidedCount++;
     }
@@ -172,7 +124,7 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        Decision decision = graph.findDecision(position);
+        Decision decision = decidePassedOperation(position, outcome) ? null : graph.findDecision(position);
         if (decision != null && decision.originalPosition == 0) {
             graph.addOutcome(decision, outcome);
         }
@@ -188,20 +140,131 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
 
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
-        Decision decision = graph.findDecision(position);
+        boolean decided = tightestRead >= 0 && decidePassedOperation(position, Outcome.COMMITTED);
+        Decision decision = decided ? null : graph.findDecision(position);
         if (decision != null) {
             graph.addRemainingReads(decision, tightestRead);
         }
     }
 
-    /** Returns the smallest read that has a margin; it is negative if a check failed or is unsettled. */
-    private static long findTightestRead(Plan plan, PlannedOperation operation) {
-        long tightestRead = operation.expired ? EXPIRED_READ : Long.MAX_VALUE;
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            long read = plan.getCheck(index).read;
-            tightestRead = Math.min(tightestRead, read == LegRead.PASSED ? Long.MAX_VALUE : read);
+    private static int findFailure(Plan plan, int operation) {
+        PlanChecks checks = plan.checks;
+        int failure =
+                plan.isExpired(operation) ? Decision.encodeFailure(Rank.EXPIRY, EXPIRED_READ) : Decision.NO_FAILURE;
+        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
+            int check = checks.order[index];
+            failure = Math.min(failure, Decision.encodeFailure(checks.getRank(check), checks.reads[check]));
         }
-        return tightestRead == Long.MAX_VALUE ? LegRead.PASSED : tightestRead;
+        return failure;
+    }
+
+    private void addPassedOperation(Plan plan, int operation) {
+        graph.addPassedOperation(
+                plan.getPosition(operation),
+                plan.getLocation(operation),
+                repairNanos,
+                plan.getShape(operation),
+                plan.getIdRank(operation),
+                plan.packedParticipants[operation]);
+        PlanChecks checks = plan.checks;
+        for (int index = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); index < limit; index++) {
+            int check = checks.order[index];
+            graph.addPassedCheck(checks.getRank(check), checks.handles[check], checks.amounts[check]);
+        }
+    }
+
+    private boolean decidePassedOperation(long position, int outcome) {
+        long location = outcome == Outcome.UNDECIDED
+                ? DependencyGraph.NO_LOCATION
+                : graph.decidePassedOperation(position, outcome == Outcome.COMMITTED);
+        if (location == DependencyGraph.NO_LOCATION) {
+            return false;
+        }
+        history.setOutcome(location, outcome);
+        publishOutcome(position, outcome, 0, 0);
+        return true;
+    }
+
+    private void decideGeneral(Plan plan, int operation, boolean enqueued) {
+        int outcome = decideAlone(plan, operation);
+        if (outcome == Outcome.UNDECIDED) {
+            startDecision(plan, operation);
+            return;
+        }
+        for (int index = plan.getCheckStart(operation); enqueued && index < plan.getCheckLimit(operation); index++) {
+            int handle = plan.checks.handles[plan.checks.order[index]];
+            if (handle != PlanChecks.NO_HANDLE) {
+                graph.decideEntry(handle, outcome == Outcome.COMMITTED);
+            }
+        }
+        finish(plan, operation, outcome);
+    }
+
+    /** Starts the decision of an evaluated operation whose checks are enqueued. */
+    private void startDecision(Plan plan, int operation) {
+        Decision decision = createDecision(plan, operation);
+        decision.setShape(plan.getShape(operation));
+        if (plan.isMultiLedger(operation)) {
+            plan.wrapPayload(operation, reader).readVarint();
+            decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
+        } else {
+            graph.addOwnRead(decision, Rank.SHAPE, plan.getShape(operation));
+        }
+        long tightestRead = PlanResults.findTightestRead(plan, operation);
+        boolean passed = plan.isMultiLedger(operation) && !plan.isExpired(operation) && tightestRead >= 0;
+        if (passed) {
+            results.addPassed(decision.position, plan.getIdRank(operation), tightestRead);
+        }
+        addRead(decision, plan.getIdRank(operation), LegRead.PASSED, passed);
+        if (plan.isExpired(operation)) {
+            graph.addOwnRead(decision, Rank.EXPIRY, EXPIRED_READ);
+        }
+        PlanChecks checks = plan.checks;
+        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
+            int check = checks.order[index];
+            if (checks.handles[check] != PlanChecks.NO_HANDLE) {
+                graph.attach(decision, checks.handles[check]);
+            }
+            if (checks.reads[check] != LegRead.UNSETTLED) {
+                addRead(decision, checks.getRank(check), checks.reads[check], passed);
+            }
+        }
+    }
+
+    /** Decides an operation whose id was already claimed. It has no effect, so it blocks nothing. */
+    private void decideRepeat(Plan plan, int operation) {
+        if (!plan.hasSameContent[operation]) {
+            finish(plan, operation, plan.isOpen(operation) ? Outcome.ACCOUNT_EXISTS : Outcome.ID_CONFLICT);
+            return;
+        }
+        if (!plan.input.inHistory) {
+            history.setAuxiliary(plan.getLocation(operation), plan.originalLocations[operation]);
+        }
+        history.read(plan.originalLocations[operation], record);
+        int knownOutcome = plan.getKnownOutcome(operation);
+        if (Outcome.isDuplicate(knownOutcome) && knownOutcome == Outcome.markDuplicate(record.outcome)) {
+            if (!plan.input.inHistory) {
+                history.setOutcome(plan.getLocation(operation), knownOutcome);
+            }
+            publishOutcome(plan.getPosition(operation), knownOutcome, record.position, record.timeMillis);
+            return;
+        }
+        Decision duplicate = createDecision(plan, operation);
+        duplicate.originalPosition = record.position;
+        duplicate.originalTimeMillis = record.timeMillis;
+        if (!waitForOriginal(duplicate)) {
+            if (record.outcome == Outcome.UNDECIDED) {
+                throw new CorruptDataException("the history lacks the outcome of position=" + record.position);
+            }
+            decideDuplicate(duplicate, record.outcome);
+        }
+    }
+
+    private void finish(Plan plan, int operation, int outcome) {
+        if (!plan.input.inHistory || plan.getKnownOutcome(operation) == Outcome.UNDECIDED) {
+            history.setOutcome(plan.getLocation(operation), outcome);
+        }
+        publishOutcome(plan.getPosition(operation), outcome, 0, 0);
     }
 
     private void addRead(Decision decision, int rank, long read, boolean publishedAsPassed) {
@@ -219,9 +282,9 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
                 originalOutcome == Outcome.ID_CONFLICT ? Outcome.ID_CONFLICT : Outcome.markDuplicate(originalOutcome));
     }
 
-    private Decision createDecision(PlannedOperation operation) {
-        Decision decision = graph.createDecision(operation.position);
-        decision.location = operation.location;
+    private Decision createDecision(Plan plan, int operation) {
+        Decision decision = graph.createDecision(plan.getPosition(operation));
+        decision.location = plan.getLocation(operation);
         decision.repairNanos = repairNanos;
         return decision;
     }

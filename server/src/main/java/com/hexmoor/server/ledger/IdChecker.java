@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.graph.Padded;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
@@ -10,14 +11,14 @@ import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /** Claims ids for one worker. The index only proposes candidates; the stored record decides. */
-final class IdChecker {
+final class IdChecker extends Padded {
     private final long[] prefetchHashes = new long[256];
     private final IdIndex index;
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader reader = new ByteReader();
     private final Operation decoded = new Operation();
-    private final PlanInput input;
+    private final int shard;
     private boolean sameContent;
 
     /** Keeps the prefetching loads from being optimized away. */
@@ -25,34 +26,39 @@ final class IdChecker {
 
     /** Allocated by the claiming thread, so that writing it for every id causes no false sharing. */
     private final class Claim implements LongPredicate {
+        final PlanInput input;
         int inputIndex;
+
+        Claim(PlanInput input) {
+            this.input = input;
+        }
 
         @Override
         public boolean test(long location) {
-            return matchesClaimed(inputIndex, location);
+            return matchesClaimed(input, inputIndex, location);
         }
     }
 
-    IdChecker(IdIndex index, History history, PlanInput input) {
+    IdChecker(IdIndex index, History history, int shard) {
         this.index = index;
         this.history = history;
-        this.input = input;
+        this.shard = shard;
     }
 
     static int getShard(long idHash, int shardCount) {
         return IdIndex.getPartition(idHash) * shardCount / IdIndex.PARTITION_COUNT;
     }
 
-    /** Claims the ids in one shard of plan, and marks the operations whose ids were already claimed. */
-    void claimIds(Plan plan, PlanShard shard) {
-        var claim = new Claim();
-        for (int start = 0; start < shard.idCount; start += prefetchHashes.length) {
-            int count = Math.min(shard.idCount - start, prefetchHashes.length);
-            System.arraycopy(shard.idHashes, start, prefetchHashes, 0, count);
+    /** Claims the ids in this checker's shard of plan, and marks the operations whose ids were already claimed. */
+    void claimIds(Plan plan) {
+        var claim = new Claim(plan.input);
+        int limit = plan.idRegions.getLimit(shard);
+        for (int start = plan.idRegions.getStart(shard); start < limit; start += prefetchHashes.length) {
+            int count = Math.min(limit - start, prefetchHashes.length);
+            System.arraycopy(plan.idHashes, start, prefetchHashes, 0, count);
             prefetchSum += index.prefetchAll(prefetchHashes, count);
             for (int item = start; item < start + count; item++) {
-                claim.inputIndex = shard.idInputIndexes[item];
-                claimId(plan, claim, shard.idHashes[item]);
+                claimId(plan, plan.idOperations[item], claim, plan.idHashes[item]);
             }
         }
     }
@@ -62,19 +68,18 @@ final class IdChecker {
         return index.find(hash, location -> hasKey(location, space, high, low));
     }
 
-    private void claimId(Plan plan, Claim claim, long idHash) {
-        int inputIndex = claim.inputIndex;
-        long originalLocation = index.findOrInsert(idHash, input.locations[inputIndex], claim);
+    private void claimId(Plan plan, int operation, Claim claim, long idHash) {
+        claim.inputIndex = plan.firstIndex + operation;
+        long originalLocation = index.findOrInsert(idHash, plan.getLocation(operation), claim);
         if (originalLocation >= 0) {
-            PlannedOperation operation = plan.getOperation(inputIndex);
-            operation.originalLocation = originalLocation;
-            operation.sameContent = sameContent;
-            input.isRepeat[inputIndex] = true;
-            input.isUnproven[inputIndex] = true;
+            plan.originalLocations[operation] = originalLocation;
+            plan.hasSameContent[operation] = sameContent;
+            plan.isRepeat[operation] = true;
+            plan.routes[operation] = Plan.GENERAL;
         }
     }
 
-    private boolean matchesClaimed(int claimedIndex, long location) {
+    private boolean matchesClaimed(PlanInput input, int claimedIndex, long location) {
         int offset = input.payloadOffsets[claimedIndex];
         int length = input.payloadLengths[claimedIndex];
         long space = decodeKeySpace(input.bytes, offset, length);

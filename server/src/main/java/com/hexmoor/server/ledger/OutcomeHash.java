@@ -20,13 +20,18 @@ final class OutcomeHash {
         this.rangeShift = rangeShift;
     }
 
-    void addOutcome(long position, int outcome) {
+    static long hashOutcome(long position, int outcome) {
+        return IdKeys.mix(position << 14 ^ outcome);
+    }
+
+    /** Adds the sum of the hashes of outcomes that are all in the range of position. */
+    void addHash(long position, long hash) {
         long range = position >>> rangeShift;
         if (range != currentRange) {
             storeCurrentSum();
             currentRange = range;
         }
-        currentSum += IdKeys.mix(position << 14 ^ outcome);
+        currentSum += hash;
     }
 
     /** Returns the hash of every outcome so far. */

@@ -4,84 +4,143 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.Padded;
 import com.hexmoor.server.graph.Rank;
-import com.hexmoor.server.graph.RecordArrays;
 import com.hexmoor.server.storage.History;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
-/** A run of consecutive operations, decoded into their checks on one ledger. One worker decodes each plan. */
-final class Plan {
-    private static final int SHARD_BITS = 3;
+/**
+ * A run of consecutive operations, decoded into their checks on one ledger. One worker decodes each plan. An operation
+ * is named by its index in the plan, which is its index in the input less firstIndex.
+ */
+final class Plan extends Padded {
+    // An operation's route.
+    /** It commits if its checks pass. */
+    static final byte DIRECT = 0;
+    /** If its checks pass, it waits only for other ledgers. */
+    static final byte REMOTE = 1;
+    /** The node thread decides it, whatever its checks read. */
+    static final byte GENERAL = 2;
+    /** Like GENERAL, and it is certain to be rejected. */
+    static final byte REJECTED = 3;
+
+    // An operation's descriptor is its shape below these.
+    private static final int ID_RANK_SHIFT = 20;
+    private static final int EXPIRED_FLAG = 1 << 28;
+    private static final int OPEN_FLAG = 1 << 29;
 
     final PlanInput input;
-    final PlanShard[] shards;
 
-    // The decoded range of the input.
     int firstIndex;
-    int limitIndex;
+    int operationCount;
     boolean hasOnlyTransfers;
+
+    PlanChecks checks;
+
+    // The ids to claim, by the shard of the id index.
+    PlanRegions idRegions;
+    long[] idHashes = {};
+    int[] idOperations = {};
+
+    /** Decoding sets a route. After that, any worker may change it to GENERAL or REJECTED. */
+    byte[] routes = {};
+
+    /** Whether the operation's id was already claimed; the worker that finds this also changes the route. */
+    boolean[] isRepeat = {};
+
+    // For a repeat: the location of the record that claimed the id, and whether their contents are equal.
+    long[] originalLocations = {};
+    boolean[] hasSameContent = {};
+
+    /** For the REMOTE route. */
+    long[] packedParticipants = {};
 
     private final int ledger;
     private final String ledgerCode;
     private final IdKeys idKeys;
     private Operation decoded = new Operation();
-    private ByteReader reader = new ByteReader();
-    private PlannedOperation[] operations = {};
+    private int[] descriptors = {};
 
-    /** The checks in operation order, each as (its index in its shard << SHARD_BITS | the shard). */
-    private int[] checkHandles = {};
+    /** An operation's checks are those in checks.order from its element of this array to the next. */
+    private int[] checkStarts = {0};
 
     Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount) {
         this.input = input;
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
-        shards = new PlanShard[shardCount];
-        Arrays.setAll(shards, shard -> new PlanShard());
+        checks = new PlanChecks(shardCount, 1);
+        idRegions = new PlanRegions(shardCount, 1);
     }
 
-    PlannedOperation getOperation(int inputIndex) {
-        return operations[inputIndex - firstIndex];
+    long getPosition(int operation) {
+        return input.positions[firstIndex + operation];
     }
 
-    PlannedCheck getCheck(int checkIndex) {
-        int handle = checkHandles[checkIndex];
-        return shards[handle & ((1 << SHARD_BITS) - 1)].checks[handle >>> SHARD_BITS];
+    long getLocation(int operation) {
+        return input.locations[firstIndex + operation];
+    }
+
+    int getKnownOutcome(int operation) {
+        return input.knownOutcomes[firstIndex + operation];
+    }
+
+    int getCheckStart(int operation) {
+        return checkStarts[operation];
+    }
+
+    int getCheckLimit(int operation) {
+        return checkStarts[operation + 1];
+    }
+
+    int getShape(int operation) {
+        return descriptors[operation] & ((1 << ID_RANK_SHIFT) - 1);
+    }
+
+    int getIdRank(int operation) {
+        return descriptors[operation] >>> ID_RANK_SHIFT & 0xFF;
+    }
+
+    boolean isMultiLedger(int operation) {
+        return OperationCodec.getParticipantCount(getShape(operation)) > 1;
+    }
+
+    boolean isExpired(int operation) {
+        return (descriptors[operation] & EXPIRED_FLAG) != 0;
+    }
+
+    boolean isOpen(int operation) {
+        return (descriptors[operation] & OPEN_FLAG) != 0;
+    }
+
+    /** Positions reader at the operation's principal, which its encoding follows. */
+    ByteReader wrapPayload(int operation, ByteReader reader) {
+        int index = firstIndex + operation;
+        return reader.wrap(input.bytes, input.payloadOffsets[index], input.payloadLengths[index]);
     }
 
     /**
-     * Moves the objects that decoding writes for every operation to the calling thread's allocation buffer. Long-lived
-     * ones end up sharing cache lines, and card table lines, with those of other workers.
+     * Moves the object that decoding writes for every operation to the calling thread's allocation buffer. A long-lived
+     * one ends up sharing cache lines with those of other workers.
      */
     void reallocateScratch() {
         decoded = new Operation();
-        reader = new ByteReader();
-        Arrays.setAll(shards, shard -> shards[shard].reallocate());
     }
 
-    void decode(int newFirstIndex, int newLimitIndex) {
+    void decode(int newFirstIndex, int count) {
         firstIndex = newFirstIndex;
-        limitIndex = newLimitIndex;
-        hasOnlyTransfers = true;
-        for (PlanShard shard : shards) {
-            shard.clear();
+        operationCount = count;
+        if (count > routes.length) {
+            growOperations(count);
         }
-        if (limitIndex - firstIndex > operations.length) {
-            operations =
-                    RecordArrays.growToInclude(operations, limitIndex - firstIndex, index -> new PlannedOperation());
-        }
-        for (int index = firstIndex, checkCount = 0; index < limitIndex; index++) {
-            PlannedOperation operation = getOperation(index);
-            operation.firstCheck = checkCount;
-            operation.checkLimit = checkCount;
-            decodeOperation(index, operation);
-            checkCount = operation.checkLimit;
+        while (!tryDecode()) {
+            checks = new PlanChecks(idRegions.shardCount, 2 * checks.regions.getRegionCapacity());
         }
     }
 
     void writeRecords(History history) {
-        for (int index = firstIndex; index < limitIndex; index++) {
+        for (int index = firstIndex; index < firstIndex + operationCount; index++) {
             history.write(
                     input.locations[index],
                     input.positions[index],
@@ -92,96 +151,107 @@ final class Plan {
         }
     }
 
-    /** Loads the unproven operations and their checks from other cores' caches. The caller must consume the result. */
-    long prefetchUnproven() {
-        long sum = 0;
-        for (int index = firstIndex; index < limitIndex; index++) {
-            if (input.isUnproven[index]) {
-                PlannedOperation operation = getOperation(index);
-                sum += operation.position + operation.nettedLegs;
-                for (int checkIndex = operation.firstCheck; checkIndex < operation.checkLimit; checkIndex++) {
-                    PlannedCheck check = getCheck(checkIndex);
-                    sum += check.read + check.entryHandle;
-                }
+    private void growOperations(int count) {
+        idRegions = new PlanRegions(idRegions.shardCount, count);
+        idHashes = new long[idRegions.getCapacity()];
+        idOperations = new int[idRegions.getCapacity()];
+        int capacity = idRegions.getRegionCapacity();
+        routes = new byte[capacity];
+        isRepeat = new boolean[capacity];
+        originalLocations = new long[capacity];
+        hasSameContent = new boolean[capacity];
+        packedParticipants = new long[capacity];
+        descriptors = new int[capacity];
+        checkStarts = new int[capacity + 1];
+    }
+
+    /** Returns false if the checks might not fit in one region. */
+    private boolean tryDecode() {
+        hasOnlyTransfers = true;
+        checks.regions.clear();
+        idRegions.clear();
+        var reader = new ByteReader(input.bytes);
+        int checkCount = 0;
+        for (int operation = 0; operation < operationCount; operation++) {
+            long principal = wrapPayload(operation, reader).readVarint();
+            OperationCodec.decode(reader, decoded);
+            if (checkCount + decoded.legCount + decoded.conditionCount >= checks.regions.getRegionCapacity()) {
+                return false;
             }
+            long idHash = idKeys.hashKey(principal, decoded);
+            int idIndex = idRegions.allocateIndex(IdChecker.getShard(idHash, idRegions.shardCount));
+            idHashes[idIndex] = idHash;
+            idOperations[idIndex] = operation;
+            describeOperation(operation);
+            checkCount = decoded.type == Operation.TRANSFER
+                    ? planTransfer(operation, checkCount)
+                    : planAdministration(operation, checkCount);
+            checkStarts[operation + 1] = checkCount;
         }
-        return sum;
+        return true;
     }
 
-    private void decodeOperation(int inputIndex, PlannedOperation operation) {
-        long principal = reader.wrap(input.bytes, input.payloadOffsets[inputIndex], input.payloadLengths[inputIndex])
-                .readVarint();
-        operation.bodyOffset = reader.getOffset();
-        operation.bodyLength = reader.getRemaining();
-        OperationCodec.decode(reader, decoded);
-        operation.position = input.positions[inputIndex];
-        operation.location = input.locations[inputIndex];
-        operation.knownOutcome = input.knownOutcomes[inputIndex];
-        operation.type = decoded.type;
-        operation.shape = OperationCodec.getShape(decoded);
-        operation.multiLedger = decoded.participantCount > 1;
-        operation.idRank = decoded.findParticipant(ledger);
-        operation.expired = input.timesMillis[inputIndex] * 1000 >= decoded.expiresAtMicros;
-        operation.nettedLegs = 0;
-        long idHash = idKeys.hashKey(principal, decoded);
-        shards[IdChecker.getShard(idHash, shards.length)].addIdClaim(idHash, inputIndex);
+    private void describeOperation(int operation) {
+        int descriptor = OperationCodec.getShape(decoded);
+        int knownOutcome = getKnownOutcome(operation);
+        byte route = DIRECT;
+        if (decoded.participantCount > 1) {
+            descriptor |= decoded.findParticipant(ledger) << ID_RANK_SHIFT;
+            long packed = Decision.packParticipants(decoded.participants, decoded.participantCount);
+            packedParticipants[operation] = packed;
+            route = packed == Decision.NOT_PACKED ? GENERAL : REMOTE;
+        }
         // Only the node thread may store the outcome of a replayed record.
-        boolean mayBeProven = operation.knownOutcome == Outcome.COMMITTED
-                || (operation.knownOutcome == Outcome.UNDECIDED && !input.inHistory);
-        input.isRepeat[inputIndex] = false;
-        input.isRejected[inputIndex] = operation.expired;
-        input.isUnproven[inputIndex] = operation.multiLedger || operation.expired || !mayBeProven;
-        if (decoded.type == Operation.TRANSFER) {
-            planTransfer(inputIndex, operation);
-        } else {
-            hasOnlyTransfers = false;
-            planAdministration(inputIndex, operation);
+        if (knownOutcome != Outcome.UNDECIDED || input.inHistory) {
+            route = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
         }
+        if (input.timesMillis[firstIndex + operation] * 1000 >= decoded.expiresAtMicros) {
+            descriptor |= EXPIRED_FLAG;
+            route = REJECTED;
+        }
+        descriptors[operation] = descriptor;
+        routes[operation] = route;
+        isRepeat[operation] = false;
     }
 
-    private void planTransfer(int inputIndex, PlannedOperation operation) {
+    /** Adds the checks from orderIndex on, and returns the next order index. */
+    private int planTransfer(int operation, int orderIndex) {
+        int next = orderIndex;
         // Conditions come first in an account's queue, because they see the balance before the transfer.
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
             if (decoded.conditionLedgers[condition] == ledger) {
-                PlannedCheck check = addCheck(
-                        operation,
-                        inputIndex,
-                        PlannedCheck.CONDITION,
-                        Rank.FIRST_CONDITION + condition,
-                        decoded.conditionAccounts[condition],
-                        0);
-                check.minimum = decoded.conditionMinimums[condition];
-                check.maximum = decoded.conditionMaximums[condition];
-                check.code = Outcome.CONDITION_FAILED;
+                int rank = Rank.FIRST_CONDITION + condition;
+                long account = decoded.conditionAccounts[condition];
+                int check = checks.addCheck(next++, operation, PlanChecks.CONDITION, rank, account, 0);
+                checks.setParameters(check, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
             }
         }
-        int firstLegCheck = operation.checkLimit;
+        // A branch on each leg's ledger would be unpredictable.
+        long localLegs = 0;
         for (int leg = 0; leg < decoded.legCount; leg++) {
-            if (decoded.legLedgers[leg] != ledger) {
-                continue;
-            }
-            long account = decoded.legAccounts[leg];
-            int earlier = firstLegCheck;
-            while (earlier < operation.checkLimit && getCheck(earlier).account != account) {
-                earlier++;
-            }
-            if (earlier < operation.checkLimit) {
-                // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
-                getCheck(earlier).amount += decoded.legAmounts[leg];
-                operation.nettedLegs |= 1L << leg;
-            } else {
-                addCheck(
-                        operation,
-                        inputIndex,
-                        PlannedCheck.LEG,
-                        Rank.FIRST_LEG + leg,
-                        account,
-                        decoded.legAmounts[leg]);
-            }
+            localLegs |= ((decoded.legLedgers[leg] ^ ledger) - 1L) >>> 63 << leg;
         }
+        for (int firstLeg = next; localLegs != 0; localLegs &= localLegs - 1) {
+            planLeg(operation, Long.numberOfTrailingZeros(localLegs), firstLeg, next++);
+        }
+        return next;
     }
 
-    private void planAdministration(int inputIndex, PlannedOperation operation) {
+    private void planLeg(int operation, int leg, int firstLegIndex, int orderIndex) {
+        long account = decoded.legAccounts[leg];
+        for (int earlier = firstLegIndex; earlier < orderIndex; earlier++) {
+            if (checks.accounts[checks.order[earlier]] == account) {
+                // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
+                checks.amounts[checks.order[earlier]] += decoded.legAmounts[leg];
+                checks.addCheck(orderIndex, operation, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
+                return;
+            }
+        }
+        checks.addCheck(orderIndex, operation, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+    }
+
+    private int planAdministration(int operation, int orderIndex) {
+        hasOnlyTransfers = false;
         if (decoded.type == Operation.CREATE_LEDGER) {
             var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
             if (!createdCode.equals(ledgerCode)) {
@@ -189,35 +259,18 @@ final class Plan {
                         "the log created ledger index=%d as %s, but the configuration names it %s"
                                 .formatted(ledger, createdCode, ledgerCode));
             }
-            return;
+            return orderIndex;
         }
         boolean opens = decoded.type == Operation.OPEN_ACCOUNT;
-        PlannedCheck check = addCheck(
+        descriptors[operation] |= opens ? OPEN_FLAG : 0;
+        int check = checks.addCheck(
+                orderIndex,
                 operation,
-                inputIndex,
-                opens ? PlannedCheck.OPEN : PlannedCheck.UPDATE,
+                opens ? PlanChecks.OPEN : PlanChecks.UPDATE,
                 Rank.ACCOUNT,
                 decoded.account,
                 opens ? decoded.openingBalance : 0);
-        check.overdraftLimit = decoded.overdraftLimit;
-        check.state = decoded.state;
-    }
-
-    private PlannedCheck addCheck(
-            PlannedOperation operation, int inputIndex, int kind, int rank, long account, long amount) {
-        int shard = AccountShard.getShard(account, shards.length);
-        if (operation.checkLimit == checkHandles.length) {
-            checkHandles = Arrays.copyOf(checkHandles, Math.max(16, 2 * checkHandles.length));
-        }
-        checkHandles[operation.checkLimit++] = shards[shard].checkCount << SHARD_BITS | shard;
-        PlannedCheck check = shards[shard].addCheck();
-        check.inputIndex = inputIndex;
-        check.kind = kind;
-        check.rank = rank;
-        check.account = account;
-        check.amount = amount;
-        check.shard = shard;
-        check.entryHandle = PlannedCheck.NO_ENTRY;
-        return check;
+        checks.setParameters(check, decoded.overdraftLimit, decoded.state);
+        return orderIndex + 1;
     }
 }

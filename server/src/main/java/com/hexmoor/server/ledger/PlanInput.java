@@ -2,10 +2,7 @@ package com.hexmoor.server.ledger;
 
 import java.util.Arrays;
 
-/**
- * The undecoded operations of one input, and the flags that workers exchange about them. Parallel arrays keep the data
- * that moves between cores to a few bytes per operation.
- */
+/** The undecoded operations of one input. */
 final class PlanInput {
     byte[] bytes = new byte[0];
 
@@ -19,17 +16,6 @@ final class PlanInput {
     int[] knownOutcomes = new int[0];
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
-
-    // Decoding initializes the flags. After that, any worker may set one, and none clears it.
-
-    /** The operation's id was already claimed. */
-    boolean[] isRepeat = new boolean[0];
-
-    /** The operation is certain to be rejected. */
-    boolean[] isRejected = new boolean[0];
-
-    /** The workers cannot commit the operation by themselves. */
-    boolean[] isUnproven = new boolean[0];
 
     void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
         if (count == positions.length) {
@@ -50,8 +36,5 @@ final class PlanInput {
         knownOutcomes = Arrays.copyOf(knownOutcomes, capacity);
         payloadOffsets = Arrays.copyOf(payloadOffsets, capacity);
         payloadLengths = Arrays.copyOf(payloadLengths, capacity);
-        isRepeat = new boolean[capacity];
-        isRejected = new boolean[capacity];
-        isUnproven = new boolean[capacity];
     }
 }

@@ -5,6 +5,7 @@ import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.wire.ResultStream;
 import java.util.Arrays;
 
 /**
@@ -12,8 +13,8 @@ import java.util.Arrays;
  *
  * <p>A round on workers has three parallel passes. Each worker decodes a range of operations. Then it claims the ids of
  * its index partitions, and tries to prove that the checks on its accounts pass whichever earlier operations of the
- * round commit. Then it applies the single-ledger transfers whose checks were all proven, and enqueues the others,
- * which the node thread decides.
+ * round commit. Then it applies or enqueues those checks, and encodes the results of the proven operations in its
+ * range. The node thread decides the others.
  */
 final class PlanRunner {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
@@ -24,14 +25,12 @@ final class PlanRunner {
 
     private final PlanInput input;
     private final Plan[] plans;
+    private final PlanResults[] planResults;
     private final WorkerPool workers;
     private final History history;
     private final AccountShard[] shards;
     private final IdChecker[] idCheckers;
     private final Decider decider;
-
-    /** Keeps the prefetching loads from being optimized away. */
-    long prefetchSum;
 
     /** There is one plan for each shard, and all decode the same input. */
     PlanRunner(
@@ -48,7 +47,9 @@ final class PlanRunner {
         this.shards = shards;
         this.decider = decider;
         idCheckers = new IdChecker[shards.length];
-        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, history, input));
+        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, history, shard));
+        planResults = new PlanResults[plans.length];
+        Arrays.setAll(planResults, index -> new PlanResults(plans[index], history));
     }
 
     IdChecker getIdChecker() {
@@ -58,11 +59,11 @@ final class PlanRunner {
     void runInline() {
         Plan plan = plans[0];
         for (int start = 0; start < input.count; start += INLINE_PLAN_OPERATIONS) {
-            preparePlan(plan, start, Math.min(start + INLINE_PLAN_OPERATIONS, input.count));
-            for (int shard = 0; shard < shards.length; shard++) {
-                idCheckers[shard].claimIds(plan, plan.shards[shard]);
+            preparePlan(plan, start, Math.min(INLINE_PLAN_OPERATIONS, input.count - start));
+            for (IdChecker idChecker : idCheckers) {
+                idChecker.claimIds(plan);
             }
-            runOperations(plan);
+            runInOrder(0);
         }
     }
 
@@ -77,31 +78,37 @@ final class PlanRunner {
 
     private void runRound(int start, int count, int minEntryCount) {
         workers.runAll(plans.length, index -> {
+            int offset = count * index / plans.length;
             plans[index].reallocateScratch();
-            preparePlan(plans[index], start + count * index / plans.length, start + count * (index + 1) / plans.length);
+            preparePlan(plans[index], start + offset, count * (index + 1) / plans.length - offset);
         });
         // A proof assumes that no account is opened and no limit or state changes during the round.
         boolean provable = hasOnlyTransfers();
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
-                idCheckers[shard].claimIds(plan, plan.shards[shard]);
+                idCheckers[shard].claimIds(plan);
             }
             if (provable) {
                 proveChecks(shard);
             }
         });
         if (!provable) {
-            Arrays.stream(plans).forEach(this::runOperations);
+            for (int index = 0; index < plans.length; index++) {
+                runInOrder(index);
+            }
             return;
         }
+        var streams = new ResultStream[plans.length];
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
-                applyChecks(plan.shards[shard], shards[shard]);
+                applyChecks(plan, shard);
             }
-            storeCommits(plans[shard]);
+            streams[shard] = new ResultStream();
+            planResults[shard].recordProven(streams[shard]);
         });
-        for (Plan plan : plans) {
-            decideOperations(plan);
+        for (int index = 0; index < plans.length; index++) {
+            decider.results.addAll(streams[index]);
+            decider.decideRemaining(planResults[index], true);
         }
         decider.graph.drainOnWorkers(workers, minEntryCount);
     }
@@ -115,135 +122,147 @@ final class PlanRunner {
         return true;
     }
 
-    private void preparePlan(Plan plan, int firstIndex, int limitIndex) {
-        plan.decode(firstIndex, limitIndex);
+    private void preparePlan(Plan plan, int firstIndex, int count) {
+        plan.decode(firstIndex, count);
         if (!input.inHistory) {
             plan.writeRecords(history);
         }
     }
 
-    private void runOperations(Plan plan) {
+    private void runInOrder(int planIndex) {
+        Plan plan = plans[planIndex];
         for (int shard = 0; shard < shards.length; shard++) {
-            shards[shard].prefetchAccounts(plan.shards[shard]);
+            shards[shard].findSlots(plan.checks, shard);
         }
-        for (int index = plan.firstIndex; index < plan.limitIndex; index++) {
-            if (input.isRepeat[index]) {
-                decider.decideRepeat(plan.getOperation(index), input.inHistory);
-            } else {
-                runOperation(plan, plan.getOperation(index));
+        for (int operation = 0; operation < plan.operationCount; operation++) {
+            if (!plan.isRepeat[operation]) {
+                runOperation(plan, operation);
             }
         }
+        planResults[planIndex].recordProven(decider.results);
+        decider.decideRemaining(planResults[planIndex], false);
         decider.graph.drain();
     }
 
-    private void runOperation(Plan plan, PlannedOperation operation) {
-        boolean rejected = operation.expired;
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.getCheck(index);
-            shards[check.shard].evaluate(check);
-            rejected |= LegRead.isFailure(check.read);
-            if (check.kind == PlannedCheck.UPDATE && check.slot >= 0 && !input.inHistory) {
-                history.setAuxiliary(operation.location, shards[check.shard].getPackedTerms(check));
-            }
+    private void runOperation(Plan plan, int operation) {
+        PlanChecks checks = plan.checks;
+        int start = plan.getCheckStart(operation);
+        int limit = plan.getCheckLimit(operation);
+        if (!plan.hasOnlyTransfers) {
+            prepareAmidAdministration(plan, operation);
         }
-        int outcome = Decider.decideAlone(plan, operation);
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            PlannedCheck check = plan.getCheck(index);
-            if (outcome == Outcome.COMMITTED) {
-                shards[check.shard].apply(check);
-            } else if (outcome == Outcome.UNDECIDED) {
-                shards[check.shard].enqueue(check, operation.position, rejected);
-            }
+        long combinedReads = 0;
+        for (int index = start; index < limit; index++) {
+            int check = checks.order[index];
+            combinedReads |= getShard(checks, check).evaluate(checks, check, 0, 0);
         }
-        if (outcome == Outcome.UNDECIDED) {
-            decider.startDecision(plan, operation);
+        byte route = plan.routes[operation];
+        if (combinedReads < 0 || route >= Plan.GENERAL) {
+            runGeneralOperation(plan, operation);
+        } else if (route == Plan.DIRECT) {
+            applyOperation(plan, operation);
         } else {
-            decider.finish(operation, outcome, input.inHistory);
+            for (int index = start; index < limit; index++) {
+                int check = checks.order[index];
+                getShard(checks, check).addPassedCheck(checks, check, plan.getPosition(operation));
+            }
         }
+    }
+
+    /** An open moves slots, and the history stores the terms that an update replaces. */
+    private void prepareAmidAdministration(Plan plan, int operation) {
+        PlanChecks checks = plan.checks;
+        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
+            int check = checks.order[index];
+            AccountShard shard = getShard(checks, check);
+            long slot = checks.getKind(check) == PlanChecks.OPEN ? -1 : shard.table.find(checks.accounts[check]);
+            checks.slots[check] = slot;
+            if (checks.getKind(check) == PlanChecks.UPDATE && slot >= 0 && !input.inHistory) {
+                history.setAuxiliary(plan.getLocation(operation), shard.getPackedTerms(slot));
+            }
+        }
+    }
+
+    private void applyOperation(Plan plan, int operation) {
+        PlanChecks checks = plan.checks;
+        for (int index = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); index < limit; index++) {
+            int check = checks.order[index];
+            getShard(checks, check).apply(checks, check);
+        }
+    }
+
+    private void runGeneralOperation(Plan plan, int operation) {
+        plan.routes[operation] = Plan.GENERAL;
+        int outcome = Decider.decideAlone(plan, operation);
+        if (outcome == Outcome.COMMITTED) {
+            applyOperation(plan, operation);
+        } else if (outcome == Outcome.UNDECIDED) {
+            PlanChecks checks = plan.checks;
+            boolean rejected = Decider.isRejected(plan, operation);
+            for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
+                int check = checks.order[index];
+                getShard(checks, check).enqueue(checks, check, plan.getPosition(operation), rejected);
+            }
+        }
+    }
+
+    private AccountShard getShard(PlanChecks checks, int check) {
+        return shards[checks.regions.getShard(check)];
     }
 
     private void proveChecks(int shardIndex) {
         AccountShard shard = shards[shardIndex];
         int checkCount = 0;
         for (Plan plan : plans) {
-            checkCount += plan.shards[shardIndex].checkCount;
+            checkCount += plan.checks.regions.getLimit(shardIndex) - plan.checks.regions.getStart(shardIndex);
         }
         shard.volumes.reset(checkCount);
         for (Plan plan : plans) {
-            PlanShard planShard = plan.shards[shardIndex];
-            shard.prefetchAccounts(planShard);
-            for (int index = 0; index < planShard.checkCount; index++) {
-                PlannedCheck check = planShard.checks[index];
-                shard.evaluateWithVolumes(check);
-                if (check.read < 0) {
-                    input.isUnproven[check.inputIndex] = true;
-                    if (check.read != LegRead.UNSETTLED) {
-                        input.isRejected[check.inputIndex] = true;
-                    }
+            PlanChecks checks = plan.checks;
+            shard.findSlots(checks, shardIndex);
+            int limit = checks.regions.getLimit(shardIndex);
+            for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
+                long read = shard.evaluateWithVolumes(checks, check);
+                if (read < 0) {
+                    // If workers race, GENERAL may replace REJECTED, which only widens bounds until the drain.
+                    int operation = checks.getOperation(check);
+                    boolean rejected = read != LegRead.UNSETTLED || plan.routes[operation] == Plan.REJECTED;
+                    plan.routes[operation] = rejected ? Plan.REJECTED : Plan.GENERAL;
                 }
             }
         }
     }
 
-    private void applyChecks(PlanShard planShard, AccountShard shard) {
-        shard.prefetchSlots(planShard);
-        for (int index = 0; index < planShard.checkCount; index++) {
-            PlannedCheck check = planShard.checks[index];
-            if (!input.isUnproven[check.inputIndex]) {
-                shard.apply(check);
-            } else if (!input.isRepeat[check.inputIndex]) {
-                runUnprovenCheck(check, shard);
+    private void applyChecks(Plan plan, int shardIndex) {
+        AccountShard shard = shards[shardIndex];
+        PlanChecks checks = plan.checks;
+        int limit = checks.regions.getLimit(shardIndex);
+        for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
+            int operation = checks.getOperation(check);
+            byte route = plan.routes[operation];
+            if (route == Plan.DIRECT) {
+                shard.apply(checks, check);
+            } else if (route == Plan.REMOTE) {
+                shard.addPassedCheck(checks, check, plan.getPosition(operation));
+            } else if (!plan.isRepeat[operation]) {
+                runUnprovenCheck(plan, operation, check, shard);
             }
         }
     }
 
-    private void runUnprovenCheck(PlannedCheck check, AccountShard shard) {
-        if (check.read == LegRead.UNSETTLED) {
+    private void runUnprovenCheck(Plan plan, int operation, int check, AccountShard shard) {
+        PlanChecks checks = plan.checks;
+        if (checks.reads[check] == LegRead.UNSETTLED) {
             // The queue's bounds are tighter than the proof's, because they exclude the proven transfers.
-            shard.evaluate(check);
+            shard.evaluate(checks, check, 0, 0);
         }
-        int knownOutcome = input.knownOutcomes[check.inputIndex];
+        checks.handles[check] = PlanChecks.NO_HANDLE;
+        int knownOutcome = plan.getKnownOutcome(operation);
         if (knownOutcome == Outcome.UNDECIDED) {
-            shard.enqueue(check, input.positions[check.inputIndex], input.isRejected[check.inputIndex]);
-        } else if (knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(check.read)) {
+            shard.enqueue(checks, check, plan.getPosition(operation), plan.routes[operation] == Plan.REJECTED);
+        } else if (knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(checks.reads[check])) {
             // A contradiction between the two is reported when the operation is decided.
-            shard.apply(check);
+            shard.apply(checks, check);
         }
-    }
-
-    private void storeCommits(Plan plan) {
-        for (int index = plan.firstIndex; index < plan.limitIndex && !input.inHistory; index++) {
-            if (!input.isUnproven[index]) {
-                history.setOutcome(input.locations[index], Outcome.COMMITTED);
-            }
-        }
-    }
-
-    private void decideOperations(Plan plan) {
-        prefetchSum += plan.prefetchUnproven();
-        for (int index = plan.firstIndex; index < plan.limitIndex; index++) {
-            if (!input.isUnproven[index]) {
-                decider.publishOutcome(input.positions[index], Outcome.COMMITTED, 0, 0);
-            } else if (input.isRepeat[index]) {
-                decider.decideRepeat(plan.getOperation(index), input.inHistory);
-            } else {
-                decideEnqueued(plan, plan.getOperation(index));
-            }
-        }
-    }
-
-    private void decideEnqueued(Plan plan, PlannedOperation operation) {
-        int outcome = Decider.decideAlone(plan, operation);
-        if (outcome == Outcome.UNDECIDED) {
-            decider.startDecision(plan, operation);
-            return;
-        }
-        for (int index = operation.firstCheck; index < operation.checkLimit; index++) {
-            int entryHandle = plan.getCheck(index).entryHandle;
-            if (entryHandle != PlannedCheck.NO_ENTRY) {
-                decider.graph.decideEntry(entryHandle, outcome == Outcome.COMMITTED);
-            }
-        }
-        decider.finish(operation, outcome, input.inHistory);
     }
 }

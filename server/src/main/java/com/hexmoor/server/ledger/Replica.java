@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
@@ -59,7 +58,6 @@ final class Replica implements ReplicaView {
     private long durablePosition;
     private boolean syncing;
     private long nextSyncNanos;
-    private long nextRescanNanos;
     private long nextCaptureNanos;
 
     /** Loads the last checkpoint; throws {@link CorruptDataException} if the files fail their checks. */
@@ -108,13 +106,7 @@ final class Replica implements ReplicaView {
     /** diskFull stops the input and the checkpoints, but not the answers. */
     long doWork(long nowNanos, boolean diskFull) {
         long deadline = executeInput(nowNanos, diskFull);
-        if (executor.graph.getUndecidedCount() > 0) {
-            if (nowNanos >= nextRescanNanos) {
-                executor.graph.rescan();
-                nextRescanNanos = nowNanos + DependencyGraph.RESCAN_INTERVAL_NANOS;
-            }
-            deadline = Math.min(deadline, nextRescanNanos);
-        }
+        deadline = Math.min(deadline, executor.graph.rescanIfDue(nowNanos));
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         balances.doWork();
         deadline = Math.min(deadline, Math.min(advanceCaptures(nowNanos), repair.doWork(nowNanos)));

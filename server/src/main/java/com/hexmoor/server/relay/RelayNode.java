@@ -1,7 +1,6 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -49,7 +48,6 @@ public final class RelayNode implements Node {
     private long tickNanos = MIN_TICK_NANOS;
     private long nextResultsNanos;
     private long lastHealthNanos;
-    private long nextRescanNanos;
     private long nextExpiryNanos;
     private long tickCount;
 
@@ -173,19 +171,12 @@ public final class RelayNode implements Node {
     }
 
     private long maintainGraph(long nowNanos) {
-        DependencyGraph graph = zone.evaluator.graph;
-        if (graph.getUndecidedCount() == 0) {
-            return Long.MAX_VALUE;
+        if (nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+            zone.evaluator.graph.drain();
+            zone.evaluator.forgetExpired();
         }
-        if (nowNanos >= nextRescanNanos) {
-            nextRescanNanos = nowNanos + DependencyGraph.RESCAN_INTERVAL_NANOS;
-            graph.rescan();
-            if (nowNanos >= nextExpiryNanos) {
-                nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
-                zone.evaluator.forgetExpired();
-            }
-        }
-        return nextRescanNanos;
+        return zone.evaluator.graph.rescanIfDue(nowNanos);
     }
 
     private long sendHealth(long nowNanos) {

@@ -19,16 +19,18 @@ import java.util.List;
  * next {@link #insert}.
  */
 public final class AccountTable {
-    // A record's metadata is (epoch of the last write << 28 | state << 24 | queue).
+    // A record's metadata is (epoch of the last write << 28 | state << 24 | tag).
     private static final int STATE_SHIFT = 24;
     private static final int EPOCH_SHIFT = 28;
-    private static final int QUEUE_MASK = (1 << STATE_SHIFT) - 1;
+    private static final int TAG_MASK = (1 << STATE_SHIFT) - 1;
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
 
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOT_COUNT = 8;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
     private static final int HASH_INDEX = 8;
+    /** Storing the prefetched values here keeps their loads from being optimized away. */
+    private static final int PREFETCH_INDEX = HASH_INDEX + 1;
 
     private final int maxSegmentAccounts;
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
@@ -64,48 +66,33 @@ public final class AccountTable {
 
     /** Returns the account's slot handle, or -1. */
     public long find(long number) {
-        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
-        long[] records = segmentRecords[index];
-        int offset = AccountSegment.getHomeOffset(segmentLayouts[index], number);
-        for (long key = records[offset]; key != 0; key = records[offset]) {
-            if (key == ~number) {
-                return (long) index << 32 | offset;
-            }
-            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
-        }
-        return -1;
-    }
-
-    /** Loads the account's home slot and the next one into the cache. The caller must consume the result. */
-    public long prefetch(long number) {
-        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
-        long[] records = segmentRecords[index];
-        int offset = AccountSegment.getHomeOffset(segmentLayouts[index], number);
-        return records[offset] + records[offset + LINE_LONGS - 1];
+        return probeFrom(getHomeSlot(number), number);
     }
 
     /**
-     * Like {@link #prefetch} for the first count numbers, which it overwrites. The loads have a short loop of their own,
-     * so more of them overlap, and they cover more slots if this table's numbers collide often.
+     * Like {@link #find} for the numbers in [start, limit), into the same elements of slots. The records are first loaded
+     * by a short loop of its own, in which the cache misses overlap.
      */
-    public long prefetchAll(long[] numbers, int count) {
-        for (int item = 0; item < count; item++) {
-            int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(numbers[item]));
-            numbers[item] = (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], numbers[item]);
-        }
+    public void findAll(long[] numbers, long[] slots, int start, int limit) {
         // Segments hold alike numbers, so any one is a sample of all.
         boolean hasLongProbes = segments[segments.length / 2].hasLongProbes();
         long[][] directory = segmentRecords;
+        for (int item = start; item < limit; item++) {
+            slots[item] = getHomeSlot(numbers[item]);
+        }
         long sum = 0;
-        for (int item = 0; item < count; item++) {
-            long[] records = directory[(int) (numbers[item] >>> 32)];
-            int offset = (int) numbers[item];
+        for (int item = start; item < limit; item++) {
+            long[] records = directory[(int) (slots[item] >>> 32)];
+            int offset = (int) slots[item];
             sum += records[offset] + records[offset + LINE_LONGS - 1];
             if (hasLongProbes) {
                 sum += records[offset + 2 * LINE_LONGS - 1] + records[offset + 3 * LINE_LONGS - 1];
             }
         }
-        return sum;
+        paddedHash[PREFETCH_INDEX] = sum;
+        for (int item = start; item < limit; item++) {
+            slots[item] = probeFrom(slots[item], numbers[item]);
+        }
     }
 
     /** Adds an account that must not exist, and returns its slot handle. */
@@ -152,11 +139,15 @@ public final class AccountTable {
     }
 
     public void setBalance(long slot, long balance) {
+        addToBalance(slot, balance - getBalance(slot));
+    }
+
+    public void addToBalance(long slot, long amount) {
         long[] records = getRecords(slot);
         int offset = (int) slot;
         prepareWrite(records, offset);
-        paddedHash[HASH_INDEX] += (balance - records[offset + BALANCE]) * getBalanceWeight(records[offset + KEY]);
-        records[offset + BALANCE] = balance;
+        paddedHash[HASH_INDEX] += amount * getBalanceWeight(records[offset + KEY]);
+        records[offset + BALANCE] += amount;
     }
 
     public void setTerms(long slot, long overdraftLimit, int state) {
@@ -170,18 +161,18 @@ public final class AccountTable {
         paddedHash[HASH_INDEX] += hashRecord(records, offset) - previousHash;
     }
 
-    public int getQueue(long slot) {
-        return (int) getRecords(slot)[(int) slot + METADATA] & QUEUE_MASK;
+    public int getTag(long slot) {
+        return (int) getRecords(slot)[(int) slot + METADATA] & TAG_MASK;
     }
 
     /** Sets a transient 24-bit tag, which is neither hashed nor a modification. */
-    public void setQueue(long slot, int queue) {
-        if ((queue & ~QUEUE_MASK) != 0) {
-            throw new IllegalArgumentException("queue=" + queue + " exceeds 24 bits");
+    public void setTag(long slot, int tag) {
+        if ((tag & ~TAG_MASK) != 0) {
+            throw new IllegalArgumentException("tag=" + tag + " exceeds 24 bits");
         }
         long[] records = getRecords(slot);
         int offset = (int) slot + METADATA;
-        records[offset] = (records[offset] & ~(long) QUEUE_MASK) | queue;
+        records[offset] = (records[offset] & ~(long) TAG_MASK) | tag;
     }
 
     public int getAccountCount() {
@@ -299,6 +290,23 @@ public final class AccountTable {
                 }
             }
         }
+    }
+
+    private long getHomeSlot(long number) {
+        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
+        return (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], number);
+    }
+
+    private long probeFrom(long homeSlot, long number) {
+        long[] records = getRecords(homeSlot);
+        int offset = (int) homeSlot;
+        for (long key = records[offset]; key != 0; key = records[offset]) {
+            if (key == ~number) {
+                return homeSlot >>> 32 << 32 | offset;
+            }
+            offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
+        }
+        return -1;
     }
 
     private long[] getRecords(long slot) {

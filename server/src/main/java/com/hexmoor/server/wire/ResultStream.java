@@ -114,6 +114,17 @@ public final class ResultStream {
         writeHeader(CHAIN_END, lastPosition).writeVarint(account);
     }
 
+    /** Appends the records of other. */
+    public void addAll(ResultStream other) {
+        if (!other.isEmpty()) {
+            ByteReader in = new ByteReader().wrap(other.out.getArray(), 0, other.getByteCount());
+            // Only the first record's position is relative to another value here.
+            out.writeSignedVarint(in.readSignedVarint() - (lastPosition << KIND_BITS));
+            out.writeBytes(in.getArray(), in.getOffset(), in.getRemaining());
+            lastPosition = other.lastPosition;
+        }
+    }
+
     /** Appends the records to target, keeping them here. */
     public void copyTo(ByteWriter target) {
         target.writeBytes(out);

@@ -40,17 +40,19 @@ class AccountTableTest {
         long stride = STRIDES[(int) (seed % STRIDES.length)];
         var table = new AccountTable(4 << (seed % 6));
         var model = new HashMap<Long, Account>();
-        var queues = new HashMap<Long, Integer>();
+        var tags = new HashMap<Long, Integer>();
         Set<Long> changed = new HashSet<>();
         var snapshots = new ArrayList<PendingSnapshot>();
         for (int step = 0; step < 6000; step++) {
             long number = (random.nextInt(1500) * stride) & Long.MAX_VALUE;
             var account = new Account(random.nextLong(), random.nextLong() >>> 1, random.nextInt(3));
-            table.prefetch(number);
-            table.prefetchAll(new long[] {number, random.nextLong()}, 2);
+            long[] numbers = {0, number, random.nextLong() >>> 1};
+            var slots = new long[3];
+            table.findAll(numbers, slots, 1, 3);
             long slot = table.find(number);
+            assertThat(slots).containsExactly(0, slot, table.find(numbers[2]));
             assertThat(slot < 0 ? null : readAccount(table, slot)).isEqualTo(model.get(number));
-            assertThat(slot < 0 ? 0 : table.getQueue(slot)).isEqualTo(queues.getOrDefault(number, 0));
+            assertThat(slot < 0 ? 0 : table.getTag(slot)).isEqualTo(tags.getOrDefault(number, 0));
             int action = random.nextInt(200);
             if (action == 0) {
                 boolean onlyChanged = random.nextBoolean();
@@ -64,8 +66,8 @@ class AccountTableTest {
             } else if (action < 30) {
                 snapshots.removeIf(pending -> advanceAndCheck(pending, random.nextInt(80)));
             } else if (action < 50 && slot >= 0) {
-                queues.put(number, random.nextInt(1 << 24));
-                table.setQueue(slot, queues.get(number));
+                tags.put(number, random.nextInt(1 << 24));
+                table.setTag(slot, tags.get(number));
             } else {
                 table.put(number, account.balance, account.overdraftLimit, account.state);
                 model.put(number, account);
@@ -134,7 +136,7 @@ class AccountTableTest {
         var table = new AccountTable();
         long slot = table.insert(1, 10, 0, 0);
         // A misaligned handle makes this overwrite the low bits of the balance without updating the hash.
-        table.setQueue(slot + AccountSegment.BALANCE - AccountSegment.METADATA, 11);
+        table.setTag(slot + AccountSegment.BALANCE - AccountSegment.METADATA, 11);
         var snapshot = table.startSnapshot(false, false, collectOnce(new HashMap<>()));
         assertThatThrownBy(() -> snapshot.advance(100)).isInstanceOf(CorruptDataException.class);
     }
@@ -145,7 +147,7 @@ class AccountTableTest {
         long slot = table.insert(1, 0, 0, 0);
         assertThatThrownBy(() -> table.insert(1, 0, 0, 0)).hasMessageContaining("number=1 already exists");
         assertThatThrownBy(() -> table.insert(-1, 0, 0, 0)).hasMessageContaining("number=-1");
-        assertThatThrownBy(() -> table.setQueue(slot, 1 << 24)).hasMessageContaining("queue=16777216");
+        assertThatThrownBy(() -> table.setTag(slot, 1 << 24)).hasMessageContaining("tag=16777216");
         assertThatThrownBy(() -> table.setTerms(slot, 0, 16)).hasMessageContaining("state=16");
     }
 

@@ -18,6 +18,7 @@ import java.util.function.LongUnaryOperator;
 public final class AccountTableBenchmark {
     private static final String DIRECTORY = "checkpoints";
     private static final int GROUP_SIZE = 128;
+    private static final long[] GROUP_SLOTS = new long[GROUP_SIZE];
     private static final int UPDATE_COUNT = 1 << 24;
 
     private AccountTableBenchmark() {}
@@ -79,10 +80,11 @@ public final class AccountTableBenchmark {
     }
 
     private static long updateGroup(AccountTable table, long[] numbers, int start) {
-        long checksum = table.prefetchAll(Arrays.copyOfRange(numbers, start, start + GROUP_SIZE), GROUP_SIZE);
-        for (int index = start; index < start + GROUP_SIZE; index++) {
-            long slot = table.find(numbers[index]);
-            table.setBalance(slot, table.getBalance(slot) + 1);
+        table.findAll(Arrays.copyOfRange(numbers, start, start + GROUP_SIZE), GROUP_SLOTS, 0, GROUP_SIZE);
+        long checksum = 0;
+        for (long slot : GROUP_SLOTS) {
+            table.addToBalance(slot, 1);
+            checksum += table.getBalance(slot);
         }
         return checksum;
     }

@@ -6,6 +6,7 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.Scheduling;
@@ -16,9 +17,10 @@ import java.util.SplittableRandom;
 /**
  * Measures queueing and resolving a batch on one core, with arrays in place of the account table. Every transfer has two
  * legs and stays undecided until the whole batch is queued, as if each also waited for another ledger. As in a replica,
- * an account has a queue only while it has entries, and the graph is drained once for each group of inputs.
+ * an account has a tag only while it has undecided legs, a transfer whose checks pass is answered by the relay's merged
+ * read and any other by the other ledger's reads, and the graph is drained once for each group of inputs.
  */
-public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool.Owner {
+public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool.Owner, PendingSums.Store {
     private static final int TOTAL_TRANSFERS = 3_000_000;
     private static final int DRAIN_INTERVAL = 128;
 
@@ -28,16 +30,19 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     /** Two participants and two legs. */
     private static final int SHAPE = 2 | 2 << 6;
 
+    private static final long PARTICIPANTS = Decision.packParticipants(new int[] {0, 1}, 2);
+
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
+    private final PendingSums sums = new PendingSums(pool, this);
     private final DependencyGraph graph = new DependencyGraph(List.of(pool), false, this);
-    private final int[] queueIds;
+    private final int[] tags;
     private final long[] balances;
     private long position;
     private long decidedCount;
     private long committedCount;
 
     private GraphBenchmark(int accountCount, long balance) {
-        queueIds = new int[accountCount];
+        tags = new int[accountCount];
         balances = new long[accountCount];
         Arrays.fill(balances, balance);
     }
@@ -59,17 +64,37 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     @Override
     public void onEmpty(AccountQueue queue) {
         balances[(int) queue.getAccount()] = queue.getBalance();
-        queueIds[(int) queue.getAccount()] = 0;
-        pool.releaseQueue(queue);
+        tags[(int) queue.getAccount()] = sums.releaseQueue(queue);
     }
 
     @Override
     public void onClosed(AccountQueue queue, long overdraftLimit) {}
 
+    @Override
+    public long getBalance(long account) {
+        return balances[(int) account];
+    }
+
+    @Override
+    public void findSlots(long[] accounts, long[] slots, int count) {
+        System.arraycopy(accounts, 0, slots, 0, count);
+    }
+
+    @Override
+    public void addToBalance(long slot, long amount) {
+        balances[(int) slot] += amount;
+    }
+
+    @Override
+    public void clearTag(long slot) {
+        tags[(int) slot] = 0;
+    }
+
     private void measure(String name, int batchSize) {
         var random = new SplittableRandom(1);
         int[] payers = random.ints(batchSize, 0, balances.length).toArray();
         long[] amounts = random.longs(batchSize, 1, 100).toArray();
+        long[] expectedBalances = balances.clone();
         var batchNanos = new long[TOTAL_TRANSFERS / batchSize];
         for (int batch = 0; batch < batchNanos.length; batch++) {
             long startNanos = System.nanoTime();
@@ -80,6 +105,10 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
                 addRemoteReads(first, first + DRAIN_INTERVAL);
             }
             batchNanos[batch] = System.nanoTime() - startNanos;
+            executeSerially(payers, amounts, expectedBalances);
+        }
+        if (!Arrays.equals(balances, expectedBalances)) {
+            throw new IllegalStateException("the balances differ from those of serial execution");
         }
         if (decidedCount != position) {
             throw new IllegalStateException("decidedCount=" + decidedCount + ", expected=" + position);
@@ -91,15 +120,29 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
                 batchSize, name, medianNanos / 1e6, medianNanos / 2.0 / batchSize, 100.0 * committedCount / position);
     }
 
+    private static void executeSerially(int[] payers, long[] amounts, long[] serialBalances) {
+        for (int index = 0; index < payers.length; index++) {
+            if (serialBalances[payers[index]] >= amounts[index]) {
+                serialBalances[payers[index]] -= amounts[index];
+                serialBalances[payers[index] ^ 1] += amounts[index];
+            }
+        }
+    }
+
     private void addTransfers(int[] payers, long[] amounts, int start, int limit) {
         for (int index = start; index < limit; index++) {
-            addTransfer(getOrCreateQueue(payers[index]), getOrCreateQueue(payers[index] ^ 1), amounts[index]);
+            addTransfer(payers[index], payers[index] ^ 1, amounts[index]);
         }
         graph.drain();
     }
 
     private void addRemoteReads(long firstPosition, long limitPosition) {
         for (long readPosition = firstPosition; readPosition < limitPosition; readPosition++) {
+            if (graph.decidePassedOperation(readPosition, true) != DependencyGraph.NO_LOCATION) {
+                decidedCount++;
+                committedCount++;
+                continue;
+            }
             Decision decision = graph.findDecision(readPosition);
             if (decision != null) {
                 graph.addRemoteReads(decision, REMOTE_READS, 0, REMOTE_READS.length);
@@ -108,37 +151,58 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         graph.drain();
     }
 
-    private AccountQueue getOrCreateQueue(int account) {
-        if (queueIds[account] == 0) {
-            queueIds[account] = pool.takeQueue(account, balances[account]).getId();
+    private int getOrCreateTag(int account) {
+        if (tags[account] == 0) {
+            tags[account] = sums.createTag(account);
         }
-        return pool.getQueue(queueIds[account]);
+        return tags[account];
     }
 
-    private void addTransfer(AccountQueue payer, AccountQueue payee, long amount) {
-        Decision decision = graph.createDecision(++position);
+    private void addTransfer(int payer, int payee, long amount) {
+        long debitRead = evaluateLeg(payer, -amount);
+        long creditRead = evaluateLeg(payee, amount);
+        position++;
+        if ((debitRead | creditRead) >= 0) {
+            graph.addPassedOperation(position, position, 0, SHAPE, 0, PARTICIPANTS);
+            addPassedLeg(payer, Rank.FIRST_LEG, -amount);
+            addPassedLeg(payee, Rank.FIRST_LEG + 1, amount);
+            return;
+        }
+        Decision decision = graph.createDecision(position);
         decision.setShape(SHAPE);
         graph.addOwnRead(decision, 0, LegRead.PASSED);
-        addLeg(decision, payer, Rank.FIRST_LEG, -amount, amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
-        addLeg(
-                decision,
-                payee,
-                Rank.FIRST_LEG + 1,
-                amount,
-                Long.MIN_VALUE,
-                Long.MAX_VALUE - amount,
-                Outcome.BALANCE_OVERFLOW);
+        enqueueLeg(decision, payer, Rank.FIRST_LEG, -amount, debitRead);
+        enqueueLeg(decision, payee, Rank.FIRST_LEG + 1, amount, creditRead);
     }
 
-    private void addLeg(
-            Decision decision, AccountQueue queue, int rank, long amount, long minimum, long maximum, int code) {
-        long read = queue.evaluate(minimum, maximum, code);
-        boolean settled = read != LegRead.UNSETTLED;
-        graph.attach(
-                decision,
-                queue.append(decision.position, amount, rank, settled ? Entry.SETTLED : code, minimum, maximum));
-        if (settled) {
+    private long evaluateLeg(int account, long amount) {
+        return sums.evaluate(
+                tags[account], balances[account], 0, 0, getMinimum(amount), getMaximum(amount), getCode(amount));
+    }
+
+    private void addPassedLeg(int account, int rank, long amount) {
+        int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, rank, amount);
+        graph.addPassedCheck(rank, handle, amount);
+    }
+
+    private void enqueueLeg(Decision decision, int account, int rank, long amount, long read) {
+        AccountQueue queue = sums.getOrCreateQueue(getOrCreateTag(account), balances[account]);
+        int code = read == LegRead.UNSETTLED ? getCode(amount) : Entry.SETTLED;
+        graph.attach(decision, queue.append(position, amount, rank, code, getMinimum(amount), getMaximum(amount)));
+        if (read != LegRead.UNSETTLED) {
             graph.addOwnRead(decision, rank, read);
         }
+    }
+
+    private static long getMinimum(long amount) {
+        return amount < 0 ? -amount : Long.MIN_VALUE;
+    }
+
+    private static long getMaximum(long amount) {
+        return Long.MAX_VALUE - Math.max(amount, 0);
+    }
+
+    private static int getCode(long amount) {
+        return amount < 0 ? Outcome.INSUFFICIENT_FUNDS : Outcome.BALANCE_OVERFLOW;
     }
 }

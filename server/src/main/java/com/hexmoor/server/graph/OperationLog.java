@@ -1,0 +1,218 @@
+package com.hexmoor.server.graph;
+
+import static com.hexmoor.server.graph.IdAllocator.NONE;
+
+import java.util.Arrays;
+
+/**
+ * The undecided operations in order of creation, in flat arrays with a chained hash index by position. Removing an
+ * operation only clears its position, and a full log is compacted, so all memory is written sequentially. An index is
+ * valid until the next {@link #appendOperation}.
+ */
+final class OperationLog {
+    /** Both arrays of operations have this many elements for each. */
+    private static final int STRIDE = 4;
+
+    // In longs.
+    private static final int POSITION = 0;
+    private static final int LOCATION = 1;
+    private static final int REPAIR_NANOS = 2;
+    private static final int PARTICIPANTS = 3;
+
+    // In ints.
+    private static final int NEXT_IN_BUCKET = 0;
+    private static final int DECISION_ID = 1;
+    private static final int CHECK_LIMIT = 2;
+    private static final int SHAPE = 3;
+
+    private static final int MIN_CAPACITY = 16;
+
+    // The passed checks of the operations, in the same order.
+    int[] checkHandles = new int[MIN_CAPACITY];
+    long[] checkAmounts = new long[MIN_CAPACITY];
+    byte[] checkRanks = new byte[MIN_CAPACITY];
+
+    /** No operation before this index has an unordered leg. */
+    int firstUnorderedIndex = 1;
+
+    private long[] longs = new long[MIN_CAPACITY * STRIDE];
+    private int[] ints = new int[MIN_CAPACITY * STRIDE];
+    private int[] buckets = new int[2 * MIN_CAPACITY];
+
+    // Index NONE is never used, and has no checks.
+    private int firstIndex = 1;
+    private int limitIndex = 1;
+    private int checkCount;
+    private int operationCount;
+
+    int getOperationCount() {
+        return operationCount;
+    }
+
+    int getLimitIndex() {
+        return limitIndex;
+    }
+
+    /** Returns the index of the oldest operation, or NONE. */
+    int findOldest() {
+        int index = findNewer(firstIndex - 1);
+        firstIndex = index == NONE ? limitIndex : index;
+        return index;
+    }
+
+    /** Returns the index of the first operation after index, or NONE. */
+    int findNewer(int index) {
+        for (int newer = index + 1; newer < limitIndex; newer++) {
+            if (getPosition(newer) != 0) {
+                return newer;
+            }
+        }
+        return NONE;
+    }
+
+    /** Returns the index of the operation at position, or NONE. */
+    int findOperation(long position) {
+        int index = position == 0 ? NONE : buckets[getBucket(position)];
+        while (index != NONE && getPosition(index) != position) {
+            index = ints[index * STRIDE + NEXT_IN_BUCKET];
+        }
+        return index;
+    }
+
+    /** Returns the index of a new operation with no checks and no decision. */
+    int appendOperation(long position, long location, long repairNanos, long packedParticipants, int shape) {
+        if (limitIndex * STRIDE == longs.length) {
+            compactOperations();
+        }
+        int index = limitIndex++;
+        int offset = index * STRIDE;
+        longs[offset + POSITION] = position;
+        longs[offset + LOCATION] = location;
+        longs[offset + REPAIR_NANOS] = repairNanos;
+        longs[offset + PARTICIPANTS] = packedParticipants;
+        ints[offset + DECISION_ID] = NONE;
+        ints[offset + CHECK_LIMIT] = checkCount;
+        ints[offset + SHAPE] = shape;
+        addToBucket(index);
+        operationCount++;
+        return index;
+    }
+
+    /** Adds a check to the newest operation. */
+    void appendCheck(int rank, int handle, long amount) {
+        int check = checkCount++;
+        if (check == checkHandles.length) {
+            resizeChecks(2 * check);
+        }
+        checkHandles[check] = handle;
+        checkAmounts[check] = amount;
+        checkRanks[check] = (byte) rank;
+        ints[(limitIndex - 1) * STRIDE + CHECK_LIMIT] = check + 1;
+    }
+
+    void removeOperation(int index) {
+        longs[index * STRIDE + POSITION] = 0;
+        operationCount--;
+    }
+
+    long getPosition(int index) {
+        return longs[index * STRIDE + POSITION];
+    }
+
+    long getLocation(int index) {
+        return longs[index * STRIDE + LOCATION];
+    }
+
+    long getRepairNanos(int index) {
+        return longs[index * STRIDE + REPAIR_NANOS];
+    }
+
+    long getPackedParticipants(int index) {
+        return longs[index * STRIDE + PARTICIPANTS];
+    }
+
+    int getShape(int index) {
+        return ints[index * STRIDE + SHAPE];
+    }
+
+    int getDecisionId(int index) {
+        return ints[index * STRIDE + DECISION_ID];
+    }
+
+    void setDecisionId(int index, int decisionId) {
+        ints[index * STRIDE + DECISION_ID] = decisionId;
+    }
+
+    int getFirstCheck(int index) {
+        return getCheckLimit(index - 1);
+    }
+
+    int getCheckLimit(int index) {
+        return ints[index * STRIDE + CHECK_LIMIT];
+    }
+
+    /** Near positions get near buckets; adding the upper bits spreads positions whose stride is a power of two. */
+    private int getBucket(long position) {
+        return (int) (position + (position >>> Integer.numberOfTrailingZeros(buckets.length))) & (buckets.length - 1);
+    }
+
+    private void addToBucket(int index) {
+        int bucket = getBucket(getPosition(index));
+        ints[index * STRIDE + NEXT_IN_BUCKET] = buckets[bucket];
+        buckets[bucket] = index;
+    }
+
+    private void compactOperations() {
+        int target = 1;
+        int orderedCount = 0;
+        checkCount = 0;
+        for (int index = firstIndex, check = getFirstCheck(index); index < limitIndex; index++) {
+            int checkLimit = getCheckLimit(index);
+            if (getPosition(index) != 0) {
+                for (; check < checkLimit; check++) {
+                    checkHandles[checkCount] = checkHandles[check];
+                    checkAmounts[checkCount] = checkAmounts[check];
+                    checkRanks[checkCount++] = checkRanks[check];
+                }
+                for (int field = 0; field < STRIDE; field++) {
+                    longs[target * STRIDE + field] = longs[index * STRIDE + field];
+                    ints[target * STRIDE + field] = ints[index * STRIDE + field];
+                }
+                ints[target++ * STRIDE + CHECK_LIMIT] = checkCount;
+                orderedCount += index < firstUnorderedIndex ? 1 : 0;
+            }
+            check = checkLimit;
+        }
+        firstIndex = 1;
+        limitIndex = target;
+        firstUnorderedIndex = 1 + orderedCount;
+        fitCapacity();
+        for (int index = 1; index < limitIndex; index++) {
+            addToBucket(index);
+        }
+    }
+
+    /** Leaves two thirds of the capacity free, which amortizes a compaction, and empties the buckets. */
+    private void fitCapacity() {
+        int capacity = longs.length / STRIDE;
+        if (3 * limitIndex > capacity) {
+            capacity *= 2;
+        } else if (capacity > 1 << 18 && 32 * limitIndex < capacity) {
+            // The backlog of a stalled ledger has ended.
+            capacity /= 2;
+            resizeChecks(Math.max(checkCount, checkHandles.length / 2));
+        } else {
+            Arrays.fill(buckets, NONE);
+            return;
+        }
+        longs = Arrays.copyOf(longs, capacity * STRIDE);
+        ints = Arrays.copyOf(ints, capacity * STRIDE);
+        buckets = new int[2 * capacity];
+    }
+
+    private void resizeChecks(int capacity) {
+        checkHandles = Arrays.copyOf(checkHandles, Math.max(MIN_CAPACITY, capacity));
+        checkAmounts = Arrays.copyOf(checkAmounts, checkHandles.length);
+        checkRanks = Arrays.copyOf(checkRanks, checkHandles.length);
+    }
+}

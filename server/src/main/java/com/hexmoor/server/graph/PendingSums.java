@@ -1,0 +1,230 @@
+package com.hexmoor.server.graph;
+
+import static com.hexmoor.server.graph.IdAllocator.NONE;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The undecided amounts on one worker's accounts. An account that has any carries a tag, the id of its record here.
+ *
+ * <p>A leg that has passed its check matters to later checks only through the bounds, so it is <i>unordered</i>: it is
+ * added to the record's sums, and the balance stays in the store. The account gets an {@link AccountQueue}, which then
+ * holds the balance, only for what needs an order. Unordered legs count as preceding all of a queue's entries.
+ */
+public final class PendingSums extends Padded {
+    /** The accounts' balances and tags. A worker may call it. */
+    public interface Store {
+        long getBalance(long account);
+
+        /** Sets the slots of the first count accounts, and loads those into the cache. */
+        void findSlots(long[] accounts, long[] slots, int count);
+
+        void addToBalance(long slot, long amount);
+
+        void clearTag(long slot);
+    }
+
+    // A record. Record NONE stays 0, so that evaluation needs no branch on the tag.
+    private static final int DEBITS = 0;
+    private static final int CREDITS = 1;
+    /** The queue's id in the high half, and the number of unordered legs in the low half. */
+    private static final int STATE = 2;
+
+    private static final int ACCOUNT = 3;
+    private static final int STRIDE = 4;
+
+    /** With amounts of at most Bounds.WIDTH_UNIT, this keeps the sums below 2^61. */
+    private static final int MAX_UNORDERED_COUNT = 1 << 21;
+
+    private static final int PREFETCH_RUN = 128;
+
+    private final QueuePool pool;
+    private final Store store;
+    private final IdAllocator tags = new IdAllocator();
+    private final long[] accounts = new long[PREFETCH_RUN];
+    private final long[] slots = new long[PREFETCH_RUN];
+    private long[] records = new long[16 * STRIDE];
+
+    // The legs that resolveDecidedLegs will resolve: the tag if committed, or else its complement.
+    private int[] decidedTags = new int[16];
+    private long[] decidedAmounts = new long[16];
+    private int decidedCount;
+
+    public PendingSums(QueuePool pool, Store store) {
+        this.pool = pool;
+        this.store = store;
+        pool.sums = this;
+    }
+
+    /** Returns a new tag. The caller must give the account a leg or a queue. */
+    public int createTag(long account) {
+        int tag = tags.allocateId();
+        if (tag * STRIDE >= records.length) {
+            records = Arrays.copyOf(records, 2 * tag * STRIDE);
+        }
+        records[tag * STRIDE + ACCOUNT] = account;
+        return tag;
+    }
+
+    /** Returns the queue that holds the balance of the account with tag, which may be 0. */
+    public @Nullable AccountQueue findQueue(int tag) {
+        int queueId = getQueueId(tag);
+        return queueId == NONE ? null : pool.getQueue(queueId);
+    }
+
+    /** balance is the store's. The caller must add an entry to the queue. */
+    public AccountQueue getOrCreateQueue(int tag, long balance) {
+        AccountQueue queue = findQueue(tag);
+        if (queue == null) {
+            int offset = tag * STRIDE;
+            queue = pool.takeQueue(records[offset + ACCOUNT], balance);
+            queue.tag = tag;
+            queue.unorderedCount = (int) records[offset + STATE];
+            queue.addSums(records[offset + DEBITS], records[offset + CREDITS], queue.unorderedCount);
+            records[offset + STATE] |= (long) queue.id << 32;
+        }
+        return queue;
+    }
+
+    /** Recycles an empty queue, whose balance the caller stores, and returns the account's tag from now on. */
+    public int releaseQueue(AccountQueue queue) {
+        pool.releaseQueue(queue);
+        records[queue.tag * STRIDE + STATE] = queue.unorderedCount;
+        if (queue.unorderedCount > 0) {
+            return queue.tag;
+        }
+        tags.releaseId(queue.tag);
+        return NONE;
+    }
+
+    /**
+     * Evaluates a check after all undecided amounts of the account with tag, and after further undecided debits and
+     * credits of the given total magnitudes. A magnitude of Long.MAX_VALUE stands for any larger one.
+     */
+    public long evaluate(int tag, long balance, long debits, long credits, long minimum, long maximum, int code) {
+        int offset = tag * STRIDE;
+        long low = balance + records[offset + DEBITS] - debits;
+        long high = balance + records[offset + CREDITS] + credits;
+        // The interval is then narrower than 2^63, so it has wrapped around only if it is reversed.
+        if ((records[offset + STATE] >>> 32 | (debits | credits) >>> 60) == 0 && low <= high && !pool.exactOnly) {
+            return LegRead.evaluate(low, high, minimum, maximum, code);
+        }
+        return evaluateBounds(tag, balance, debits, credits, minimum, maximum, code);
+    }
+
+    /** Adds the amount of a leg that passed its check, and returns its handle for the graph. */
+    public int addPassedLeg(int tag, long balance, long position, int rank, long amount) {
+        long state = records[tag * STRIDE + STATE];
+        if (state >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
+            AccountQueue queue = getOrCreateQueue(tag, balance);
+            if (!queue.acceptsUnorderedLegs() || (int) state >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
+                return queue.append(position, amount, rank, Entry.SETTLED, 0, 0);
+            }
+            queue.addUnordered(amount);
+        }
+        int offset = tag * STRIDE;
+        records[offset + DEBITS] += Math.min(amount, 0);
+        records[offset + CREDITS] += Math.max(amount, 0);
+        records[offset + STATE] = state + 1;
+        return pool.getUnorderedHandle(tag);
+    }
+
+    /** Visits the accounts that have a tag. */
+    public void visitAccounts(LongConsumer visitor) {
+        for (int offset = 0; offset < records.length; offset += STRIDE) {
+            if (records[offset + STATE] != 0) {
+                visitor.accept(records[offset + ACCOUNT]);
+            }
+        }
+    }
+
+    /** Turns an unordered leg into the first entry of its account's queue, and returns the entry's handle. */
+    int orderLeg(int tag, long position, int rank, long amount) {
+        AccountQueue queue = getOrCreateQueue(tag, store.getBalance(records[tag * STRIDE + ACCOUNT]));
+        subtractLeg(tag, amount);
+        return queue.prependUnordered(position, amount, rank);
+    }
+
+    int getDecidedCount() {
+        return decidedCount;
+    }
+
+    /** Has {@link #resolveDecidedLegs} resolve an unordered leg. */
+    void decideLeg(int tag, long amount, boolean committed) {
+        int item = decidedCount++;
+        if (item == decidedTags.length) {
+            decidedTags = Arrays.copyOf(decidedTags, 2 * item);
+            decidedAmounts = Arrays.copyOf(decidedAmounts, 2 * item);
+        }
+        decidedTags[item] = committed ? tag : ~tag;
+        decidedAmounts[item] = amount;
+    }
+
+    void resolveDecidedLegs() {
+        for (int start = 0; start < decidedCount; start += PREFETCH_RUN) {
+            int count = Math.min(decidedCount - start, PREFETCH_RUN);
+            for (int item = 0; item < count; item++) {
+                int tag = decidedTags[start + item];
+                accounts[item] = records[(tag ^ tag >> 31) * STRIDE + ACCOUNT];
+            }
+            store.findSlots(accounts, slots, count);
+            for (int item = 0; item < count; item++) {
+                int tag = decidedTags[start + item];
+                resolveLeg(tag ^ tag >> 31, slots[item], decidedAmounts[start + item], tag > 0);
+            }
+        }
+        decidedCount = 0;
+    }
+
+    private void resolveLeg(int tag, long slot, long amount, boolean committed) {
+        long state = subtractLeg(tag, amount);
+        if (state >>> 32 != NONE) {
+            pool.getQueue(getQueueId(tag)).resolveUnordered(amount, committed);
+            return;
+        }
+        if (committed) {
+            store.addToBalance(slot, amount);
+        }
+        if (state == 0) {
+            store.clearTag(slot);
+            tags.releaseId(tag);
+        }
+    }
+
+    /** Returns the record's new state. */
+    private long subtractLeg(int tag, long amount) {
+        int offset = tag * STRIDE;
+        records[offset + DEBITS] -= Math.min(amount, 0);
+        records[offset + CREDITS] -= Math.max(amount, 0);
+        return --records[offset + STATE];
+    }
+
+    private long evaluateBounds(
+            int tag, long balance, long debits, long credits, long minimum, long maximum, int code) {
+        var bounds = new Bounds();
+        AccountQueue queue = findQueue(tag);
+        if (queue == null) {
+            int offset = tag * STRIDE;
+            bounds.reset(balance);
+            bounds.addSums(records[offset + DEBITS], records[offset + CREDITS], (int) records[offset + STATE]);
+        } else if (queue.hasUndecidedClose()) {
+            return LegRead.UNSETTLED;
+        } else {
+            bounds.copyFrom(queue);
+        }
+        bounds.addUndecided(-debits);
+        bounds.addUndecided(credits);
+        return bounds.evaluate(minimum, maximum, code, pool.exactOnly);
+    }
+
+    private int getQueueId(int tag) {
+        return (int) (records[tag * STRIDE + STATE] >>> 32);
+    }
+
+    /** Returns whether amount adds exactly 1 to the width of a {@link Bounds}. */
+    private static boolean isSummable(long amount) {
+        return Bounds.getWidth(amount) == 1;
+    }
+}

@@ -1,0 +1,102 @@
+package com.hexmoor.server.ledger;
+
+/**
+ * A plan's accesses to accounts of this ledger. A check is named by its index in the arrays, in which each shard has
+ * its own region. The decoding worker and the shard's worker write different arrays.
+ */
+final class PlanChecks {
+    static final int LEG = 0;
+    static final int CONDITION = 1;
+    static final int OPEN = 2;
+    static final int UPDATE = 3;
+
+    /** A leg whose amount was added to an earlier leg on the same account. It always passes. */
+    static final int NETTED_LEG = 4;
+
+    static final int NO_HANDLE = 0;
+
+    private static final int KIND_MASK = 7;
+    private static final int RANK_SHIFT = 3;
+    private static final int OPERATION_SHIFT = 10;
+
+    final PlanRegions regions;
+
+    // Written by decoding.
+    final long[] accounts;
+
+    /** A leg's net amount or an opening balance; otherwise 0. */
+    final long[] amounts;
+
+    /** The checks in operation order. */
+    final int[] order;
+
+    // Written by the shard.
+    final long[] slots;
+    final long[] reads;
+
+    /** For an undecided operation: the check's entry or unordered leg in the graph, or NO_HANDLE. */
+    final int[] handles;
+
+    private final int[] descriptors;
+
+    /** Two for each check: a condition's minimum and maximum, or an open's or update's overdraft limit and state. */
+    private long[] parameters = {};
+
+    PlanChecks(int shardCount, int regionCapacity) {
+        regions = new PlanRegions(shardCount, regionCapacity);
+        int capacity = regions.getCapacity();
+        accounts = new long[capacity];
+        amounts = new long[capacity];
+        order = new int[capacity];
+        slots = new long[capacity];
+        reads = new long[capacity];
+        handles = new int[capacity];
+        descriptors = new int[capacity];
+    }
+
+    /** Adds the check that has orderIndex in operation order, and returns it. */
+    int addCheck(int orderIndex, int operation, int kind, int rank, long account, long amount) {
+        int check = regions.allocateIndex(AccountShard.getShard(account, regions.shardCount));
+        order[orderIndex] = check;
+        accounts[check] = account;
+        amounts[check] = amount;
+        descriptors[check] = operation << OPERATION_SHIFT | rank << RANK_SHIFT | kind;
+        return check;
+    }
+
+    void setParameters(int check, long first, long second) {
+        if (parameters.length == 0) {
+            parameters = new long[2 * accounts.length];
+        }
+        parameters[2 * check] = first;
+        parameters[2 * check + 1] = second;
+    }
+
+    int getKind(int check) {
+        return descriptors[check] & KIND_MASK;
+    }
+
+    int getRank(int check) {
+        return (descriptors[check] & ((1 << OPERATION_SHIFT) - 1)) >>> RANK_SHIFT;
+    }
+
+    int getOperation(int check) {
+        return descriptors[check] >>> OPERATION_SHIFT;
+    }
+
+    long getMinimum(int condition) {
+        return parameters[2 * condition];
+    }
+
+    long getMaximum(int condition) {
+        return parameters[2 * condition + 1];
+    }
+
+    long getOverdraftLimit(int check) {
+        return parameters[2 * check];
+    }
+
+    int getState(int check) {
+        return (int) parameters[2 * check + 1];
+    }
+}
