@@ -10,39 +10,41 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the input that a replica is missing before a relay's window. Siblings come first, because their histories
- * include the outcomes; the sequencers have what no sibling has executed.
+ * Fetches the input that a replica is missing before a relay's window. The source is the sibling that is furthest
+ * ahead, because its history includes the outcomes; only if none is ahead is it a sequencer's log.
  */
 final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
-    private static final int SLICES_PER_SIBLING_CHECK = 32;
     private static final int MAX_INBOX_BYTES = 8 << 20;
+
+    private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
 
     private final int ledger;
     private final Inbox inbox;
     private final PeerLinks peers;
-    private final List<NodeConfig> sources = new ArrayList<>();
-    private final int fullReplyBytes;
-    private int sourceIndex;
-    private long sliceCount;
-    private int failedRequestCount;
-    private long nextRequestNanos;
-    private @Nullable Link pendingLink;
+    private final List<NodeConfig> siblings;
+    private final List<NodeConfig> sequencers;
+
+    /** Null while the replica follows a relay. */
+    private @Nullable SiblingPositions positions;
+
+    private @Nullable Request pending;
+    private int sequencerIndex;
+    private int failedSliceCount;
+    private long nextSliceNanos;
     private @Nullable String problem;
 
     CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, List<NodeConfig> siblings) {
         this.ledger = ledger;
         this.inbox = inbox;
         this.peers = peers;
-        fullReplyBytes = getReplyBytes(runtime) / 4;
-        sources.addAll(siblings);
-        sources.addAll(runtime.getCluster().findNodes(Role.SEQUENCER));
+        this.siblings = siblings;
+        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
     }
 
     static int getReplyBytes(NodeRuntime runtime) {
@@ -63,47 +65,44 @@ final class CatchUp {
     /** Reports that the replica follows a relay again. */
     void finish() {
         problem = null;
-        sourceIndex = 0;
-        failedRequestCount = 0;
-        pendingLink = null;
-        nextRequestNanos = 0;
+        positions = null;
+        pending = null;
+        failedSliceCount = 0;
+        nextSliceNanos = 0;
     }
 
     long doWork(long nowNanos) {
-        if (pendingLink != null && (nowNanos >= nextRequestNanos || !pendingLink.isOpen())) {
-            completeRequest(false, false, nowNanos);
+        if (positions == null) {
+            positions = new SiblingPositions(ledger, peers, siblings, nowNanos + REPLY_TIMEOUT_NANOS);
         }
-        if (pendingLink == null && nowNanos >= nextRequestNanos && inbox.getByteCount() < MAX_INBOX_BYTES) {
-            NodeConfig source = sources.get(sourceIndex);
-            var request = new ByteWriter();
-            if (source.role() == Role.SEQUENCER) {
-                inbox.getCursor()
-                        .encode(request.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
-            } else {
-                request.writeByte(MessageType.FETCH_HISTORY).writeVarint(ledger);
-                request.writeVarint(inbox.getCursor().position());
-            }
-            pendingLink = peers.getLink(source.index());
-            pendingLink.send(request);
-            nextRequestNanos = nowNanos + (pendingLink.isOpen() ? REPLY_TIMEOUT_NANOS : 1);
+        long deadlineNanos = positions.pollSiblings(nowNanos);
+        if (pending != null && (nowNanos >= pending.deadlineNanos || !pending.link.isOpen())) {
+            abandonRequest(pending, positions, nowNanos);
         }
-        return nextRequestNanos > nowNanos ? nextRequestNanos : nowNanos + IDLE_INTERVAL_NANOS;
+        if (pending == null && inbox.getByteCount() < MAX_INBOX_BYTES) {
+            pending = sendRequest(positions, nowNanos);
+        }
+        boolean hasFailed = pending != null && !pending.link.isOpen();
+        return Math.min(deadlineNanos, nowNanos + (hasFailed ? 1 : IDLE_INTERVAL_NANOS));
     }
 
-    void onHistory(Link link, ByteReader message, long nowNanos) {
-        long afterPosition = message.readVarint();
-        // A sibling that is barely ahead must not hold this replica to its own pace.
-        boolean full = message.getRemaining() >= fullReplyBytes;
-        boolean advanced = inbox.addHistory(afterPosition, message);
-        if (link.equals(pendingLink)) {
-            completeRequest(advanced, advanced && full, nowNanos);
-        } else if (full) {
-            // The reply was late, often because this node is busy. The log would cost it far more than this sibling.
-            finish();
-            while (sources.get(sourceIndex).index() != link.getPeer()) {
-                sourceIndex++;
+    void onPosition(Link link, long position) {
+        if (positions != null) {
+            positions.setPosition(link.getPeer(), position);
+        }
+    }
+
+    void onHistory(Link link, ByteReader message) {
+        boolean advanced = inbox.addHistory(message.readVarint(), message);
+        problem = advanced ? null : problem;
+        if (positions != null) {
+            // A reply after the timeout often means that this node is the busy one.
+            positions.setExcludedUntil(link.getPeer(), 0);
+            if (!advanced) {
+                positions.setPosition(link.getPeer(), 0);
             }
         }
+        pending = isPending(link) ? null : pending;
     }
 
     void onSlice(Link link, ByteReader message, long nowNanos) {
@@ -114,29 +113,56 @@ final class CatchUp {
             LogCursor end = LogCursor.decode(message);
             ByteReader items = message.readSection();
             advanced = end.position() > start.position() && inbox.addSlice(start, end, items, false);
+            problem = advanced ? null : problem;
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
-        } else if (status == Slice.STATUS_TRUNCATED && link.equals(pendingLink)) {
+        } else if (status == Slice.STATUS_TRUNCATED && isPending(link)) {
             problem = "the log no longer has its operations after position "
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }
-        if (link.equals(pendingLink)) {
-            // A sibling may have passed this replica by now.
-            completeRequest(advanced, advanced && ++sliceCount % SLICES_PER_SIBLING_CHECK != 0, nowNanos);
+        if (isPending(link)) {
+            completeSliceRequest(advanced, nowNanos);
         }
     }
 
-    private void completeRequest(boolean advanced, boolean keepsSource, long nowNanos) {
-        pendingLink = null;
-        if (advanced) {
-            failedRequestCount = 0;
-            problem = null;
+    private boolean isPending(Link link) {
+        return pending != null && pending.link.equals(link);
+    }
+
+    /** Returns null if no source is due. */
+    private @Nullable Request sendRequest(SiblingPositions known, long nowNanos) {
+        LogCursor cursor = inbox.getCursor();
+        Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
+        var message = new ByteWriter();
+        if (sibling != null) {
+            message.writeByte(MessageType.FETCH_HISTORY).writeVarint(ledger).writeVarint(cursor.position());
+        } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
+            cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
+        } else {
+            return null;
         }
-        if (!keepsSource) {
-            boolean leavesLog = advanced && sources.get(sourceIndex).role() == Role.SEQUENCER;
-            sourceIndex = leavesLog ? 0 : (sourceIndex + 1) % sources.size();
+        Link link = peers.getLink(
+                sibling != null ? sibling : sequencers.get(sequencerIndex).index());
+        link.send(message);
+        return new Request(link, sibling != null, nowNanos + REPLY_TIMEOUT_NANOS);
+    }
+
+    private void abandonRequest(Request request, SiblingPositions known, long nowNanos) {
+        if (request.isToSibling) {
+            // A sibling whose disk hangs still reports its position. The exclusion outlasts a timeout of each other
+            // sibling, so that the log gets a turn.
+            known.setPosition(request.link.getPeer(), 0);
+            known.setExcludedUntil(request.link.getPeer(), nowNanos + siblings.size() * REPLY_TIMEOUT_NANOS);
+            pending = null;
+        } else {
+            completeSliceRequest(false, nowNanos);
         }
-        boolean idle = !advanced && ++failedRequestCount >= sources.size();
-        nextRequestNanos = idle ? nowNanos + IDLE_INTERVAL_NANOS : nowNanos;
+    }
+
+    private void completeSliceRequest(boolean advanced, long nowNanos) {
+        pending = null;
+        failedSliceCount = advanced ? 0 : Math.min(failedSliceCount + 1, sequencers.size());
+        sequencerIndex = advanced ? sequencerIndex : (sequencerIndex + 1) % sequencers.size();
+        nextSliceNanos = failedSliceCount == sequencers.size() ? nowNanos + IDLE_INTERVAL_NANOS : nowNanos;
     }
 }

@@ -87,7 +87,9 @@ public final class LedgerNode implements Node {
             switch (type) {
                 case MessageType.FETCH_OUTCOMES -> replica.repair.onFetchOutcomes(link, message);
                 case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message.readVarint());
-                case MessageType.HISTORY -> replica.catchUp.onHistory(link, message, nowNanos);
+                case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
+                case MessageType.FETCH_POSITION -> replica.onFetchPosition(link);
+                case MessageType.POSITION -> replica.catchUp.onPosition(link, message.readVarint());
                 case MessageType.SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.QUERY -> replica.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);

@@ -33,6 +33,7 @@ final class Replica implements ReplicaView {
     private static final int TURN_BYTES = 256 << 10;
 
     final Executor executor;
+    final IdIndex idIndex;
     final Inbox inbox = new Inbox();
     final CatchUp catchUp;
     final OutcomeRepair repair;
@@ -44,7 +45,6 @@ final class Replica implements ReplicaView {
     private final int ledger;
     private final CheckpointStore checkpoints;
     private final History history;
-    private final IdIndex idIndex;
     private final BalanceReader balances;
     private final List<AccountCapture> captures = new ArrayList<>();
     private final int maxUndecidedCount;
@@ -76,8 +76,9 @@ final class Replica implements ReplicaView {
             shard.table.markCheckpointed();
         }
         replayLocation = metadata == null ? 0 : metadata.historyLocation();
+        long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
         idIndex = new IdIndex(
-                runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), memoryBytes / 3);
+                runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), idMemoryBytes);
         history = new History(runtime, directory.getHistoryDirectory(), replayLocation);
         executor = new Executor(runtime, ledger, accounts, history, idIndex);
         if (metadata != null) {
@@ -115,6 +116,13 @@ final class Replica implements ReplicaView {
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
+    }
+
+    void onFetchPosition(Link link) {
+        link.send(new ByteWriter()
+                .writeByte(MessageType.POSITION)
+                .writeVarint(ledger)
+                .writeVarint(getExecutedPosition()));
     }
 
     void onFetchHistory(Link link, long afterPosition) {

@@ -62,6 +62,12 @@ public final class MessageType {
     /** Reply to FETCH_HISTORY: varint ledger, varint afterPosition, then history records. */
     public static final int HISTORY = 66;
 
+    /** Replica to sibling: varint ledger. */
+    public static final int FETCH_POSITION = 67;
+
+    /** Reply to FETCH_POSITION: varint ledger, varint executed position. */
+    public static final int POSITION = 68;
+
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
     public static final int QUERY = 70;
 
