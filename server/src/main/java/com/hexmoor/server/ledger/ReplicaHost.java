@@ -151,6 +151,14 @@ final class ReplicaHost {
                 "Complete verifications of the history.",
                 () -> replica.scrubber.getCompletedPassCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> rebuildCount);
+        register(
+                "id_filter_bytes",
+                "The heap that the id filter uses; it grows up to a budget.",
+                () -> replica.idIndex.getStatistics().filterBytes());
+        register(
+                "id_run_reads_total",
+                "Disk reads of the id index, for old duplicates and for the filter's false positives.",
+                () -> replica.idIndex.getStatistics().runReadCount());
         register("inbox_bytes", "Received input that is not yet executed.", () -> replica.inbox.getByteCount());
         register(
                 "history_bytes",

@@ -8,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link DataDirectory}. An interrupt would close the channel, so the runtime never interrupts a thread. */
 final class ChannelFile implements DiskFile {
@@ -17,6 +18,7 @@ final class ChannelFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
     private final Consumer<Throwable> onFatalError;
+    private @Nullable ReadAhead readAhead;
 
     ChannelFile(Path path, FileChannel channel, Consumer<Throwable> onFatalError) {
         this.path = path;
@@ -51,6 +53,14 @@ final class ChannelFile implements DiskFile {
             return total;
         } catch (IOException e) {
             throw describeFailure("read", path, e);
+        }
+    }
+
+    @Override
+    public void prefetch(long fileOffset, int length) {
+        ReadAhead opened = length > 0 ? openReadAhead() : null;
+        if (opened != null) {
+            opened.startRead(fileOffset, length);
         }
     }
 
@@ -95,6 +105,22 @@ final class ChannelFile implements DiskFile {
             channel.close();
         } catch (IOException e) {
             throw describeFailure("close", path, e);
+        } finally {
+            closeReadAhead();
+        }
+    }
+
+    private synchronized @Nullable ReadAhead openReadAhead() {
+        if (readAhead == null && ReadAhead.IS_SUPPORTED && channel.isOpen()) {
+            readAhead = new ReadAhead(path);
+        }
+        return readAhead;
+    }
+
+    private synchronized void closeReadAhead() {
+        if (readAhead != null) {
+            readAhead.close();
+            readAhead = null;
         }
     }
 

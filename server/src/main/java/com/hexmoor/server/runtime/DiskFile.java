@@ -7,6 +7,9 @@ public interface DiskFile extends AutoCloseable {
     /** Returns the number of bytes read, which is below length only at the end of the file. */
     int read(long fileOffset, byte[] target, int offset, int length);
 
+    /** Hints that a read of these bytes follows, so that the disk can serve many at once. It never waits for data. */
+    default void prefetch(long fileOffset, int length) {}
+
     void write(long fileOffset, byte[] source, int offset, int length);
 
     void truncate(long size);

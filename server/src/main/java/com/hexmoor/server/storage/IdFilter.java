@@ -4,6 +4,7 @@ import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +33,10 @@ final class IdFilter {
     private final int maxPageCount;
     private final IdEntries recentEntries = new IdEntries();
 
-    // These belong to the background thread from the start of a split to its end.
+    private final LongAdder allocatedBytes = new LongAdder();
+
+    /** Belongs to the background thread from the start of a split to its end. */
     private final ArrayDeque<Page> freePages = new ArrayDeque<>();
-    private final IdEntries backgroundEntries = new IdEntries();
 
     // The directory maps a key prefix to a page; a page that is not yet split at this depth appears twice. A layout
     // is (the page's offset in its slab << 32 | the left shift that removes the page's prefix from a key).
@@ -86,8 +88,8 @@ final class IdFilter {
                 && BloomBlock.mayContain(slabs[index], getBlockOffset(layouts[index], key), key);
     }
 
-    long getBytes() {
-        return pageCount * getPageBytes();
+    long getAllocatedBytes() {
+        return allocatedBytes.sum();
     }
 
     boolean needsSplit(long entryCount) {
@@ -96,7 +98,7 @@ final class IdFilter {
 
     /** Returns true if false positives are frequent enough to dominate the cost of an insertion. */
     boolean isOverloaded(long entryCount) {
-        return getBytes() * Byte.SIZE < entryCount * OVERLOAD_BITS_PER_KEY;
+        return pageCount * getPageBytes() * Byte.SIZE < entryCount * OVERLOAD_BITS_PER_KEY;
     }
 
     /** Fills a new filter from sources, which hold entryCount entries, with one task for each partition. */
@@ -137,14 +139,15 @@ final class IdFilter {
     }
 
     /** Fills split's pages from immutable sources. This is the only method for the background thread. */
-    void buildSplit(PageRange split, List<IdSource> sources) {
+    void buildSplit(PageRange split, List<IdSource> sources, IdEntries scratch) {
         for (int index = 0; index < split.pageSlabs.length; index++) {
             Page page = takePage(pageCount + index);
             Arrays.fill(page.slab, page.offset, page.offset + pageBlockCount * BloomBlock.LONGS, 0);
             split.pageSlabs[index] = page.slab;
             split.pageLayouts[index] = createLayout(page.offset, split.depth);
         }
-        split.addSources(sources, backgroundEntries);
+        scratch.count = 0;
+        split.addSources(sources, scratch);
     }
 
     /** Adds the entries that buffer has gained since snapshot (all of them if it is null) to split. */
@@ -241,7 +244,7 @@ final class IdFilter {
     }
 
     private void allocateInitialPage(int index) {
-        slabs[index] = new long[pageBlockCount * BloomBlock.LONGS];
+        slabs[index] = allocateSlab(pageBlockCount * BloomBlock.LONGS);
         layouts[index] = createLayout(0, INITIAL_DEPTH);
     }
 
@@ -252,12 +255,17 @@ final class IdFilter {
                     Math.clamp(Integer.highestOneBit(usedPageCount / 2), 1, MAX_SLAB_PAGES),
                     maxPageCount + MAX_PAGES_PER_SPLIT - usedPageCount);
             int pageLongs = pageBlockCount * BloomBlock.LONGS;
-            long[] slab = new long[SLAB_START + slabPages * pageLongs];
+            long[] slab = allocateSlab(SLAB_START + slabPages * pageLongs);
             for (int offset = SLAB_START; offset < slab.length; offset += pageLongs) {
                 freePages.add(new Page(slab, offset));
             }
         }
         return freePages.remove();
+    }
+
+    private long[] allocateSlab(int longCount) {
+        allocatedBytes.add((long) longCount * Long.BYTES);
+        return new long[longCount];
     }
 
     private void doubleDirectory() {

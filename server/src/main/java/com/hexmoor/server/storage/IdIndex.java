@@ -31,6 +31,7 @@ public final class IdIndex {
     private final IdFilter filter;
     private final int bufferCapacity;
     private final IdEntries[] lookupEntries = new IdEntries[PARTITION_COUNT];
+    private final IdEntries backgroundEntries = new IdEntries();
     private final LongAdder runReadCount = new LongAdder();
     /** Buffers that wait to become runs, oldest first. */
     private final List<IdBuffer> frozenBuffers = new ArrayList<>();
@@ -39,6 +40,9 @@ public final class IdIndex {
     private @Nullable IdBuffer spareBuffer;
     private boolean isFlushing;
     private boolean isSplitting;
+    /** Whether the filter has reached its budget, and so many fresh ids pass it that disk reads dominate. */
+    private boolean isSaturated;
+
     private @Nullable Consumer<byte[]> onCheckpointDurable;
     private int checkpointBufferCount;
 
@@ -48,7 +52,8 @@ public final class IdIndex {
      */
     public IdIndex(NodeRuntime runtime, String directory, byte @Nullable [] manifest, long memoryBytes) {
         this.queue = new StorageQueue(runtime, "id-index");
-        this.runSet = new IdRunSet(runtime.getDisk(), queue, directory, Math.max(1, memoryBytes / 2048));
+        this.runSet =
+                new IdRunSet(runtime.getDisk(), queue, directory, Math.max(1, memoryBytes / 2048), backgroundEntries);
         int defaultCapacity = Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
         this.bufferCapacity = runtime.getCluster().settings().getInt("id_buffer_entries", defaultCapacity);
         this.activeBuffer = new IdBuffer(bufferCapacity);
@@ -82,6 +87,9 @@ public final class IdIndex {
 
     /** Like {@link #prefetch} for the first count hashes, which it overwrites; more of the cache misses overlap. */
     public long prefetchAll(long[] hashes, int count) {
+        if (isSaturated) {
+            prefetchFalsePositives(hashes, count);
+        }
         long sum = 0;
         for (int item = 0; item < count; item++) {
             sum += activeBuffer.prefetchTail(hashes[item] >>> KEY_SHIFT);
@@ -152,7 +160,10 @@ public final class IdIndex {
             isFlushing = true;
             runSet.startFlush(frozenBuffers.getFirst(), this::onFlushed);
         }
-        if (!isSplitting && filter.needsSplit(getEntryCount())) {
+        long entryCount = getEntryCount();
+        boolean needsSplit = filter.needsSplit(entryCount);
+        isSaturated = !needsSplit && filter.isOverloaded(entryCount);
+        if (needsSplit && !isSplitting) {
             splitFilter();
         }
         return runSet.queueSteps(nowNanos, activeBuffer.getEntryCount() >= bufferCapacity / 4);
@@ -183,7 +194,8 @@ public final class IdIndex {
     public record Statistics(int runCount, long filterBytes, long runReadCount, long writtenBytes) {}
 
     public Statistics getStatistics() {
-        return new Statistics(runSet.getRuns().size(), filter.getBytes(), runReadCount.sum(), runSet.getWrittenBytes());
+        return new Statistics(
+                runSet.getRuns().size(), filter.getAllocatedBytes(), runReadCount.sum(), runSet.getWrittenBytes());
     }
 
     /** Abandons background work. No file is created or deleted after this returns. */
@@ -202,6 +214,10 @@ public final class IdIndex {
         List<IdRun> runs = runSet.getRuns();
         IdEntries candidates = lookupEntries[getPartition(hash)];
         for (int index = runs.size() - 1; location < 0 && index >= 0; index--) {
+            if (index == runs.size() - 2 && !isSaturated) {
+                // Not a prompt retry, so the search will probably read most runs.
+                prefetchRuns(key, index + 1);
+            }
             runReadCount.increment();
             candidates.count = 0;
             runs.get(index).readRange(key, key + 1, candidates);
@@ -210,6 +226,23 @@ public final class IdIndex {
             }
         }
         return location;
+    }
+
+    /** Starts the disk reads of a whole group of ids, which a disk serves far faster than one after another. */
+    private void prefetchFalsePositives(long[] hashes, int count) {
+        for (int item = 0; item < count; item++) {
+            long key = hashes[item] >>> KEY_SHIFT;
+            if (filter.mayContain(key) && activeBuffer.find(key, _ -> true) < 0) {
+                prefetchRuns(key, runSet.getRuns().size());
+            }
+        }
+    }
+
+    /** Starts reading key's block in the oldest runCount runs. */
+    private void prefetchRuns(long key, int runCount) {
+        for (int index = 0; index < runCount; index++) {
+            runSet.getRuns().get(index).prefetchKey(key);
+        }
     }
 
     private void freezeActiveBuffer() {
@@ -223,8 +256,6 @@ public final class IdIndex {
         IdBuffer flushed = frozenBuffers.removeFirst();
         // Clearing goes through the queue, because a queued filter split may still read the buffer.
         queue.execute(flushed::clear, () -> spareBuffer = flushed);
-        long entryCount = getEntryCount();
-        boolean isSaturated = filter.isOverloaded(entryCount) && !filter.needsSplit(entryCount);
         runSet.startMergeIfDue(isSaturated ? OVERLOADED_MERGE_RATIO : MERGE_RATIO, bufferCapacity / 16);
         Consumer<byte[]> onDurable = onCheckpointDurable;
         if (onDurable != null && --checkpointBufferCount == 0) {
@@ -241,7 +272,7 @@ public final class IdIndex {
         List<IdSource> sources = new ArrayList<>(runSet.getRuns());
         sources.addAll(frozenBuffers);
         sources.add(snapshot);
-        queue.execute(() -> filter.buildSplit(split, sources), () -> {
+        queue.execute(() -> filter.buildSplit(split, sources, backgroundEntries), () -> {
             // Tasks complete in order, so no buffer that was frozen after the snapshot has been flushed yet.
             List<IdBuffer> buffers = new ArrayList<>(frozenBuffers);
             buffers.add(activeBuffer);

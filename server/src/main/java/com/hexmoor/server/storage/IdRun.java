@@ -26,6 +26,8 @@ final class IdRun implements IdSource {
         this.entryCount = entryCount;
         this.firstKeys = firstKeys;
         this.blockOffsets = blockOffsets;
+        // A file's first prefetch is slow, and must not fall on a lookup.
+        file.prefetch(0, 1);
     }
 
     static String getPath(String directory, long number) {
@@ -106,8 +108,7 @@ final class IdRun implements IdSource {
 
     @Override
     public void readRange(long fromKey, long toKey, IdEntries into) {
-        // Equal keys may continue from the previous block.
-        int firstBlock = Math.max(0, countBlocksBelow(fromKey) - 1);
+        int firstBlock = findFirstBlock(fromKey);
         int endBlock = countBlocksBelow(toKey);
         if (firstBlock >= endBlock) {
             return;
@@ -124,8 +125,19 @@ final class IdRun implements IdSource {
         }
     }
 
+    /** Starts the disk read that a lookup of key needs. */
+    void prefetchKey(long key) {
+        int block = findFirstBlock(key);
+        file.prefetch(blockOffsets[block], (int) (blockOffsets[block + 1] - blockOffsets[block]));
+    }
+
     void close() {
         file.close();
+    }
+
+    // Equal keys may continue from the previous block.
+    private int findFirstBlock(long key) {
+        return Math.max(0, countBlocksBelow(key) - 1);
     }
 
     /** Returns the number of blocks whose first key is below key. */

@@ -15,6 +15,9 @@ final class IdRunBuilder {
     private static final int STEP_ENTRY_COUNT = 100_000;
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
+    /** Buffers that the builders of one queue share. Arrays this large would be garbage in the old generation. */
+    record Scratch(IdEntries entries, ByteWriter output) {}
+
     private final Disk disk;
     private final StorageQueue queue;
     private final String directory;
@@ -22,8 +25,6 @@ final class IdRunBuilder {
     private final List<? extends IdSource> sources;
     private final int blockEntryCount;
     private final int rangeDepth;
-    private final IdEntries entries = new IdEntries();
-    private final ByteWriter output = new ByteWriter();
     private final LongStream.Builder firstKeys = LongStream.builder();
     private final LongStream.Builder blockOffsets = LongStream.builder().add(0);
 
@@ -57,7 +58,7 @@ final class IdRunBuilder {
         return run;
     }
 
-    void writeStep() {
+    void writeStep(Scratch scratch) {
         if (file == null) {
             file = queue.createFile(IdRun.getPath(directory, number));
         }
@@ -66,11 +67,11 @@ final class IdRunBuilder {
         }
         long stepEndCount = entryCount + STEP_ENTRY_COUNT;
         while (entryCount < stepEndCount && !isComplete()) {
-            encodeNextRange();
+            ByteWriter output = scratch.output.clear();
+            encodeNextRange(scratch.entries, output);
+            file.write(fileBytes, output.getArray(), 0, output.getLength());
+            fileBytes += output.getLength();
         }
-        file.write(fileBytes, output.getArray(), 0, output.getLength());
-        fileBytes += output.getLength();
-        output.clear();
         if (isComplete()) {
             finishRun(file);
         } else if (fileBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
@@ -94,7 +95,7 @@ final class IdRunBuilder {
         return sources.stream().mapToLong(IdSource::getEntryCount).sum();
     }
 
-    private void encodeNextRange() {
+    private void encodeNextRange(IdEntries entries, ByteWriter output) {
         long toKey = nextKey + (1L << (IdSource.KEY_BITS - rangeDepth));
         entries.count = 0;
         for (IdSource source : sources) {

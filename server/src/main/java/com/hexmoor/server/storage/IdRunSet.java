@@ -37,6 +37,7 @@ final class IdRunSet {
     private final StorageQueue queue;
     private final String directory;
     private final long maxBlockCount;
+    private final IdRunBuilder.Scratch scratch;
     /** Oldest first. */
     private final List<IdRun> runs = new ArrayList<>();
 
@@ -52,7 +53,9 @@ final class IdRunSet {
     private long entryCount;
     private long writtenBytes;
 
-    IdRunSet(Disk disk, StorageQueue queue, String directory, long maxBlockCount) {
+    /** Only tasks of queue may use backgroundEntries. */
+    IdRunSet(Disk disk, StorageQueue queue, String directory, long maxBlockCount, IdEntries backgroundEntries) {
+        this.scratch = new IdRunBuilder.Scratch(backgroundEntries, new ByteWriter());
         this.disk = disk;
         this.queue = queue;
         this.directory = directory;
@@ -148,14 +151,15 @@ final class IdRunSet {
     /** Queues the steps that are due, and returns the time at which the next one is. */
     long queueSteps(long nowNanos, boolean isFlushUrgent) {
         long deadlineNanos = Long.MAX_VALUE;
-        for (Job job : jobs) {
+        for (int index = 0; index < jobs.size(); index++) {
+            Job job = jobs.get(index);
             if (job.isStepQueued) {
                 continue;
             }
             if (nowNanos >= job.nextStepNanos || (job.isMerge ? runs.size() > UNPACED_RUN_COUNT : isFlushUrgent)) {
                 job.isStepQueued = true;
                 job.nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
-                queue.execute(job.builder::writeStep, () -> onStepCompleted(job));
+                queue.execute(() -> job.builder.writeStep(scratch), () -> onStepCompleted(job));
             } else {
                 deadlineNanos = Math.min(deadlineNanos, job.nextStepNanos);
             }

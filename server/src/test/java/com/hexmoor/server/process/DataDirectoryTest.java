@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.server.runtime.DiskFile;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.UUID;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
@@ -49,6 +52,29 @@ class DataDirectoryTest {
             assertThat(file.read(5, target, 0, target.length)).isEqualTo(content.length);
             assertThat(Arrays.mismatch(content, target)).isEqualTo(content.length);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void closingAFileReleasesItsPrefetchDescriptor() throws IOException {
+        try (DataDirectory disk = open(CLUSTER_ID, "a")) {
+            DiskFile file = disk.open("USD/ids/1");
+            Path path = root.resolve("data/USD/ids/1").toRealPath();
+            file.prefetch(0, 1);
+            file.prefetch(1 << 20, 4096);
+            assertThat(countDescriptors(path)).isEqualTo(2);
+            file.close();
+            file.prefetch(0, 1);
+            assertThat(countDescriptors(path)).isZero();
+        }
+    }
+
+    private static int countDescriptors(Path target) throws IOException {
+        int count = 0;
+        for (File link : new File("/proc/self/fd").listFiles()) {
+            count += link.getCanonicalFile().equals(target.toFile()) ? 1 : 0;
+        }
+        return count;
     }
 
     @Test
