@@ -35,13 +35,18 @@ final class CapacityScenarios {
         durationSeconds = context.options.getDurationSeconds(60);
     }
 
+    /** Each workload gets an empty cluster, so that none runs on the accounts and history of another. */
     void compareCapacities() throws IOException, InterruptedException {
-        context.prepareCluster(DELAYED);
-        double uniform = findCapacity(Workload.UNIFORM);
-        context.checkAtLeast("clearing, % of uniform", 100 * findCapacity(Workload.CLEARING) / uniform, 80);
-        double tightMakers = findCapacity(Workload.TIGHT_MAKERS);
-        context.checkAtLeast("tight-makers, % of uniform", 100 * tightMakers / uniform, 50);
-        context.checkAtLeast("tight-makers, transfers/s", tightMakers, 200_000);
+        for (Workload workload : context.options.workloads) {
+            context.replaceCluster(DELAYED);
+            printLine("capacity of %s: %,d/s", workload, findCapacity(workload));
+        }
+        checkShareOfUniform(Workload.CLEARING, 80);
+        checkShareOfUniform(Workload.TIGHT_MAKERS, 50);
+        Long tightMakers = capacities.get(Workload.TIGHT_MAKERS);
+        if (tightMakers != null) {
+            context.checkAtLeast("tight-makers, transfers/s", tightMakers, 200_000);
+        }
     }
 
     void overloadCluster() throws IOException, InterruptedException {
@@ -64,26 +69,44 @@ final class CapacityScenarios {
         }
     }
 
-    /** Bisects below the closed-loop rate with short runs, then lowers the result until it holds for a whole run. */
-    private long findCapacity(Workload workload) throws IOException, InterruptedException {
-        long closedLoopRate =
-                (long) runLoad(workload, "max --window 100000", PROBE_SECONDS).getRate();
-        long rate = 0;
-        for (int step = 1; step <= BISECTION_STEPS; step++) {
-            long candidate = rate + (closedLoopRate >> step);
-            LoadReport probe = runLoad(workload, Long.toString(candidate), PROBE_SECONDS);
-            System.err.println("probe: " + probe.describeRun());
-            rate = probe.getWorstP99Millis() <= LoadReport.MAX_P99_MILLIS ? candidate : rate;
+    private void checkShareOfUniform(Workload workload, double minPercent) {
+        Long capacity = capacities.get(workload);
+        Long uniform = capacities.get(Workload.UNIFORM);
+        if (capacity != null && uniform != null) {
+            context.checkAtLeast(workload + ", % of uniform", 100.0 * capacity / uniform, minPercent);
         }
-        for (int attempt = 0; attempt < MAX_CONFIRMATIONS && rate > 0; attempt++, rate = rate * 9 / 10) {
+    }
+
+    /** Lowers an estimate until a whole, verified run holds its p99. */
+    private long findCapacity(Workload workload) throws IOException, InterruptedException {
+        long rate = estimateCapacity(workload);
+        for (int attempt = 0; attempt < MAX_CONFIRMATIONS && rate > 0; attempt++, rate = rate * 85 / 100) {
             LoadReport report = runLoad(workload, Long.toString(rate), durationSeconds);
-            printLine("%s (closed loop %,d/s)", report.describeRun(), closedLoopRate);
+            printLine("%s", report.describeRun());
             if (report.getWorstP99Millis() <= LoadReport.MAX_P99_MILLIS) {
                 capacities.put(workload, rate);
                 return rate;
             }
         }
         throw new IllegalStateException("no tried rate of " + workload + " holds its p99");
+    }
+
+    /** Bisects below the closed-loop rate with short runs. */
+    private long estimateCapacity(Workload workload) throws IOException, InterruptedException {
+        long closedLoopRate = (long) runProbe(workload, "max --window 100000").getRate();
+        long rate = 0;
+        for (int step = 1; step <= BISECTION_STEPS; step++) {
+            long candidate = rate + (closedLoopRate >> step);
+            double p99Millis = runProbe(workload, Long.toString(candidate)).getWorstP99Millis();
+            rate = p99Millis <= LoadReport.MAX_P99_MILLIS ? candidate : rate;
+        }
+        return rate;
+    }
+
+    private LoadReport runProbe(Workload workload, String rate) throws IOException, InterruptedException {
+        LoadReport report = context.runProbe(workload, "--rate " + rate + " --duration " + PROBE_SECONDS);
+        System.err.println("probe: " + report.describeRun());
+        return report;
     }
 
     private LoadReport runLoad(Workload workload, String rate, int seconds) throws IOException, InterruptedException {

@@ -116,8 +116,7 @@ final class FaultScenarios {
         long position = readPosition(cluster);
         // The history is written as fast as possible. Account openings do not count toward it.
         while (position < options.accountCount + transferCount) {
-            context.startLoad(Workload.CLEARING, "--rate max --window 100000 --duration 20")
-                    .awaitReport();
+            context.runProbe(Workload.CLEARING, "--rate max --window 100000 --duration 10");
             position = readPosition(cluster);
         }
         printLine("the log has %,d operations", position);
@@ -152,6 +151,13 @@ final class FaultScenarios {
                 * report.summarizeTimeline(pointer, LEAD_SECONDS + fromSecond, LEAD_SECONDS + toSecond)
                         .getAverage()
                 / report.summarizeTimeline(pointer, 0, LEAD_SECONDS).getAverage();
+    }
+
+    /** A share of the rate before the fault means nothing if the cluster was already behind then. */
+    static void checkReferenceRate(ScenarioContext context, LoadReport report) {
+        double rate = report.summarizeTimeline("/acknowledged_per_second", 0, LEAD_SECONDS)
+                .getAverage();
+        context.checkAtLeast("before the fault, % of offered rate", 100 * rate / context.options.rate, 95);
     }
 
     private static long readPosition(ScenarioCluster cluster) {
@@ -199,6 +205,7 @@ final class FaultScenarios {
 
     /** part is the timeline's object for the transfers that the fault must not stop, or empty for all transfers. */
     private void checkThroughput(LoadReport report, String part) {
+        checkReferenceRate(context, report);
         String subject = part.isEmpty() ? "" : "avoiding " + options.failingLedger + ", ";
         context.checkAtLeast(
                 subject + "% of rate",

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.scenario;
 
+import com.hexmoor.cli.bench.Workload;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         PAUSED_IN_EACH_ZONE,
         LOST_LEDGER,
         STALLED_LEDGER,
+        STEADY_LOAD,
         LOW_BALANCES,
         LEADER_FAILURE,
         ROLLING_RESTART,
@@ -59,6 +61,7 @@ public final class ScenarioCommand implements Callable<Integer> {
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ScenarioCommand())
+                .registerConverter(Workload.class, Workload::parseName)
                 .setExecutionExceptionHandler((failure, command, _) -> {
                     command.getErr().println("scenario: " + Objects.requireNonNullElse(failure.getMessage(), failure));
                     return 1;
@@ -72,6 +75,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         // The nodes outlive this process, so every exit must stop them, an interrupt included.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeContext(context)));
         var faults = new FaultScenarios(context);
+        var longRuns = new LongRunScenarios(context);
         var capacities = new CapacityScenarios(context);
         for (Scenario scenario : scenarios) {
             ScenarioContext.printLine("== %s", scenario);
@@ -80,7 +84,8 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case PAUSED_RELAY -> faults.pauseRelay();
                 case PAUSED_IN_EACH_ZONE -> faults.pauseReplicaInEachZone();
                 case LOST_LEDGER -> faults.loseLedger();
-                case STALLED_LEDGER -> new StalledLedgerScenario(context).runScenario();
+                case STALLED_LEDGER -> longRuns.stallLedger();
+                case STEADY_LOAD -> longRuns.runSteadyLoad();
                 case LOW_BALANCES -> faults.failWithLowBalances();
                 case LEADER_FAILURE -> faults.failLeader();
                 case ROLLING_RESTART -> faults.restartZones();

@@ -18,6 +18,9 @@ final class ScenarioContext implements AutoCloseable {
         static final Profile DEFAULT = new Profile("", 0, false);
     }
 
+    private static final int PROBE_WARM_UP_SECONDS = 3;
+    private static final int WARM_UP_WINDOW = 5000;
+
     final ScenarioOptions options;
 
     private final Set<Workload> openedWorkloads = EnumSet.noneOf(Workload.class);
@@ -37,19 +40,24 @@ final class ScenarioContext implements AutoCloseable {
     /** Returns a ready cluster with newProfile; one with another profile is verified and replaced. */
     ScenarioCluster prepareCluster(Profile newProfile) throws IOException, InterruptedException {
         if (!newProfile.equals(profile)) {
-            verifyCluster();
-            close();
-            profile = newProfile;
-            openedWorkloads.clear();
-            Map<String, String> settings = new TreeMap<>(options.settings);
-            if (!newProfile.scheduling().isEmpty()) {
-                settings.put("scheduling", newProfile.scheduling());
-            }
-            cluster = new ScenarioCluster(options, settings, getRoundTripMillis());
-            getCluster().startNodes(getCluster().config.nodes());
+            replaceCluster(newProfile);
         }
         getCluster().waitUntilReady(getCluster().config.nodes());
         return getCluster();
+    }
+
+    /** Verifies and deletes the current cluster, and starts an empty one. */
+    void replaceCluster(Profile newProfile) throws IOException, InterruptedException {
+        verifyCluster();
+        close();
+        profile = newProfile;
+        openedWorkloads.clear();
+        Map<String, String> settings = new TreeMap<>(options.settings);
+        if (!newProfile.scheduling().isEmpty()) {
+            settings.put("scheduling", newProfile.scheduling());
+        }
+        cluster = new ScenarioCluster(options, settings, getRoundTripMillis());
+        getCluster().startNodes(getCluster().config.nodes());
     }
 
     ScenarioCluster getCluster() {
@@ -65,17 +73,19 @@ final class ScenarioContext implements AutoCloseable {
         return new Population(workload, ScenarioOptions.LEDGER_COUNT, options.accountCount);
     }
 
-    /** Starts bench, after opening workload's accounts if this is its first run on the cluster. */
+    /** Starts a measured run. It compares its results with the published order, which verifyCluster replays once. */
     LoadRun startLoad(Workload workload, String arguments) throws IOException, InterruptedException {
-        String population = "--workload " + workload + " --accounts " + options.accountCount;
-        if (openedWorkloads.add(workload)) {
-            if (Objects.requireNonNull(profile).hasLowBalances()) {
-                DirectClient.openLowBalances(getCluster(), createPopulation(workload));
-            }
-            getCluster().runCommand("bench --open-only " + population);
-        }
-        // Each run compares its results with the published order, which verifyCluster replays once.
-        return new LoadRun(getCluster(), population + " --verify results " + arguments, options.warmUpSeconds);
+        prepareWorkload(workload);
+        return new LoadRun(
+                getCluster(), formatPopulation(workload) + " --verify results " + arguments, options.warmUpSeconds);
+    }
+
+    /** Runs load whose figures only guide a scenario, so its results are not compared. */
+    LoadReport runProbe(Workload workload, String arguments) throws IOException, InterruptedException {
+        prepareWorkload(workload);
+        return new LoadRun(
+                        getCluster(), formatPopulation(workload) + " --verify none " + arguments, PROBE_WARM_UP_SECONDS)
+                .awaitReport();
     }
 
     void verifyCluster() throws IOException, InterruptedException {
@@ -102,6 +112,24 @@ final class ScenarioContext implements AutoCloseable {
             getCluster().close();
             cluster = null;
         }
+    }
+
+    /** Opens workload's accounts and warms up the nodes' JIT compilers, once, and waits for lagging replicas. */
+    private void prepareWorkload(Workload workload) throws IOException, InterruptedException {
+        if (openedWorkloads.add(workload)) {
+            if (Objects.requireNonNull(profile).hasLowBalances()) {
+                DirectClient.openLowBalances(getCluster(), createPopulation(workload));
+            }
+            // A closed loop, because nodes that still interpret their code cannot carry the scenario's rate.
+            getCluster()
+                    .runCommand("bench %s --verify none --rate max --window %d --warm-up 0 --duration %d"
+                            .formatted(formatPopulation(workload), WARM_UP_WINDOW, options.compilationSeconds));
+        }
+        getCluster().waitUntilReady(getCluster().config.nodes());
+    }
+
+    private String formatPopulation(Workload workload) {
+        return "--workload " + workload + " --accounts " + options.accountCount;
     }
 
     private void printVerdict(String measure, double value, String relation, double limit, boolean isMet) {

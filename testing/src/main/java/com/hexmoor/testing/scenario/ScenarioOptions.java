@@ -1,5 +1,6 @@
 package com.hexmoor.testing.scenario;
 
+import com.hexmoor.cli.bench.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +21,15 @@ final class ScenarioOptions {
 
     @Option(
             names = "--duration",
-            description = "Seconds of a fault (30), of a capacity run (60), or of stalled-ledger and history (600).")
+            description = "Seconds of a fault (30), of a capacity run (60), or of a long run and history (600).")
     @Nullable
     Integer durationSeconds;
 
     @Option(names = "--warm-up", description = "Seconds of load before a measurement.")
     int warmUpSeconds = 10;
+
+    @Option(names = "--jit-warm-up", description = "Seconds of closed-loop load before a workload's first run.")
+    int compilationSeconds = 20;
 
     @Option(names = "--ledger", description = "The ledger that fails; it gets its own nodes.")
     String failingLedger = "EUR";
@@ -40,6 +44,9 @@ final class ScenarioOptions {
     @Option(names = "--capacity", description = "For overload: the known capacity on clearing, instead of a search.")
     @Nullable
     Long capacity;
+
+    @Option(names = "--workloads", split = ",", description = "For capacity: the workloads to measure.")
+    List<Workload> workloads = List.of(Workload.UNIFORM, Workload.TIGHT_MAKERS, Workload.CLEARING);
 
     @Option(names = "--rules", split = ",", description = "For scheduling-rules: the rules to measure.")
     List<String> schedulingRules = List.of("locks", "bounds", "deferred");

@@ -1,0 +1,108 @@
+package com.hexmoor.testing.scenario;
+
+import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
+
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+
+/** Samples the memory of some nodes and the log's size during a long run, and checks that both level off. */
+final class ResourceSampler {
+    static final int INTERVAL_COUNT = 10;
+
+    private static final int FINAL_SAMPLE_COUNT = 3;
+    private static final double MEBIBYTE = 1 << 20;
+
+    /** waitingCount is the highest of any replica, and the memory figures are sums over the nodes. */
+    record Sample(int second, double waitingCount, double residentBytes, double idFilterBytes, double logBytes) {}
+
+    private final ScenarioCluster cluster;
+    private final List<NodeConfig> nodes;
+    private final List<Sample> samples = new ArrayList<>();
+
+    ResourceSampler(ScenarioCluster cluster, List<NodeConfig> nodes) {
+        this.cluster = cluster;
+        this.nodes = nodes;
+    }
+
+    /** Samples run for durationSeconds, which start after its lead. */
+    void sampleRun(LoadRun run, int durationSeconds) throws InterruptedException {
+        for (int index = 0; index <= INTERVAL_COUNT; index++) {
+            int second = Math.max(1, durationSeconds * index / INTERVAL_COUNT);
+            run.sleepUntil(FaultScenarios.LEAD_SECONDS + second);
+            samples.add(takeSample(second));
+        }
+    }
+
+    Sample getFirstSample() {
+        return samples.getFirst();
+    }
+
+    /** Prints each sample with the rate of the transfers that avoid the failing ledger since the previous one. */
+    void printSamples(LoadReport report) {
+        printLine("second, most waiting on a replica, resident MiB, id filter MiB, log MiB, %% of rate");
+        int previousSecond = 0;
+        for (Sample sample : samples) {
+            printLine(
+                    "%4d %7.0f %6.0f %5.0f %5.0f %5.1f",
+                    sample.second,
+                    sample.waitingCount,
+                    sample.residentBytes / MEBIBYTE,
+                    sample.idFilterBytes / MEBIBYTE,
+                    sample.logBytes / MEBIBYTE,
+                    FaultScenarios.computeRatePercent(
+                            report,
+                            FaultScenarios.AVOIDING_RATE,
+                            Math.min(previousSecond, sample.second - 1),
+                            sample.second));
+            previousSecond = sample.second;
+        }
+    }
+
+    void checkGrowth(ScenarioContext context) {
+        // The filters grow with every id until they reach their budget, which takes hours with a large heap.
+        context.checkAtMost(
+                "growth of memory other than id filters, %",
+                computeGrowthPercent(sample -> sample.residentBytes - sample.idFilterBytes), 2);
+        // The log is dropped in whole segments, of which it has few.
+        context.checkAtMost("log growth, %", computeGrowthPercent(Sample::logBytes), 30);
+    }
+
+    private Sample takeSample(int second) {
+        NodeConfig sequencer = cluster.config.findNodes(Role.SEQUENCER).getFirst();
+        return new Sample(
+                second,
+                readReplicaMetric("replica_waiting_transfers").max().orElse(0),
+                nodes.stream().mapToLong(cluster::readResidentBytes).sum(),
+                readReplicaMetric("replica_id_filter_bytes").sum(),
+                measureTree(cluster.getDataDirectory(sequencer).toFile()));
+    }
+
+    private DoubleStream readReplicaMetric(String name) {
+        return nodes.stream()
+                .filter(node -> node.role().hostsReplicas())
+                .flatMapToDouble(node -> cluster.readMetric(node, name));
+    }
+
+    /** Uses java.io.File, which tolerates the files that are deleted meanwhile. */
+    private static long measureTree(File root) {
+        return root.length()
+                + Stream.of(Objects.requireNonNullElse(root.listFiles(), new File[0]))
+                        .mapToLong(ResourceSampler::measureTree)
+                        .sum();
+    }
+
+    /** Compares the peak of the final samples with the peak of the earlier ones. */
+    private double computeGrowthPercent(ToDoubleFunction<Sample> value) {
+        int splitIndex = samples.size() - FINAL_SAMPLE_COUNT;
+        double earlierPeak =
+                samples.stream().limit(splitIndex).mapToDouble(value).max().orElseThrow();
+        return 100 * (samples.stream().skip(splitIndex).mapToDouble(value).max().orElseThrow() / earlierPeak - 1);
+    }
+}
