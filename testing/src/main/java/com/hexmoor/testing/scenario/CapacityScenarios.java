@@ -18,8 +18,9 @@ import java.util.Objects;
 final class CapacityScenarios {
     private static final double ROUND_TRIP_MILLIS = 2.5;
     private static final Profile DELAYED = new Profile("", ROUND_TRIP_MILLIS, false);
-    private static final int BISECTION_STEPS = 4;
-    private static final int PROBE_SECONDS = 6;
+    private static final int BISECTION_STEPS = 3;
+    private static final double NEAR_MISS_MILLIS = 200;
+    private static final int PROBE_SECONDS = 5;
     private static final int MAX_CONFIRMATIONS = 5;
     private static final int BATCH_SIZE = 10_000;
 
@@ -91,22 +92,37 @@ final class CapacityScenarios {
         throw new IllegalStateException("no tried rate of " + workload + " holds its p99");
     }
 
-    /** Bisects below the closed-loop rate with short runs. */
+    /** Doubles --rate until a short run fails, and then bisects. */
     private long estimateCapacity(Workload workload) throws IOException, InterruptedException {
-        long closedLoopRate = (long) runProbe(workload, "max --window 100000").getRate();
-        long rate = 0;
-        for (int step = 1; step <= BISECTION_STEPS; step++) {
-            long candidate = rate + (closedLoopRate >> step);
-            double p99Millis = runProbe(workload, Long.toString(candidate)).getWorstP99Millis();
-            rate = p99Millis <= LoadReport.MAX_P99_MILLIS ? candidate : rate;
+        long heldRate = 0;
+        long failedRate = context.options.rate;
+        for (; probeRate(workload, failedRate); failedRate *= 2) {
+            heldRate = failedRate;
         }
-        return rate;
+        for (int step = 0; step < BISECTION_STEPS; step++) {
+            long candidate = (heldRate + failedRate) / 2;
+            if (probeRate(workload, candidate)) {
+                heldRate = candidate;
+            } else {
+                failedRate = candidate;
+            }
+        }
+        return heldRate;
     }
 
-    private LoadReport runProbe(Workload workload, String rate) throws IOException, InterruptedException {
+    /** Returns whether a short run holds its p99. One pause fails such a run, so a near miss is repeated. */
+    private boolean probeRate(Workload workload, long rate) throws IOException, InterruptedException {
+        double p99Millis = runProbe(workload, rate);
+        if (p99Millis > LoadReport.MAX_P99_MILLIS && p99Millis < NEAR_MISS_MILLIS) {
+            p99Millis = runProbe(workload, rate);
+        }
+        return p99Millis <= LoadReport.MAX_P99_MILLIS;
+    }
+
+    private double runProbe(Workload workload, long rate) throws IOException, InterruptedException {
         LoadReport report = context.runProbe(workload, "--rate " + rate + " --duration " + PROBE_SECONDS);
         System.err.println("probe: " + report.describeRun());
-        return report;
+        return report.getWorstP99Millis();
     }
 
     private LoadReport runLoad(Workload workload, String rate, int seconds) throws IOException, InterruptedException {

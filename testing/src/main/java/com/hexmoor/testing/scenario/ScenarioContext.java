@@ -83,9 +83,8 @@ final class ScenarioContext implements AutoCloseable {
     /** Runs load whose figures only guide a scenario, so its results are not compared. */
     LoadReport runProbe(Workload workload, String arguments) throws IOException, InterruptedException {
         prepareWorkload(workload);
-        return new LoadRun(
-                        getCluster(), formatPopulation(workload) + " --verify none " + arguments, PROBE_WARM_UP_SECONDS)
-                .awaitReport();
+        String allArguments = formatPopulation(workload) + " --verify none " + arguments;
+        return new LoadRun(getCluster(), allArguments, PROBE_WARM_UP_SECONDS).awaitReport();
     }
 
     void verifyCluster() throws IOException, InterruptedException {

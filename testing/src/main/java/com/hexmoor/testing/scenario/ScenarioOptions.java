@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 final class ScenarioOptions {
     static final int LEDGER_COUNT = 40;
 
-    @Option(names = "--rate", description = "Transfers a second during a fault.")
+    @Option(names = "--rate", description = "Transfers a second during a fault, and at the start of a search.")
     long rate = 200_000;
 
     @Option(names = "--accounts", description = "Accounts of each workload.")
