@@ -29,6 +29,7 @@ public final class SequencerNode implements Node {
     private final BatchFeed batchFeed;
     private final SliceService slices;
     private final LogRetention retention;
+    private final RoundTripMonitor roundTrips;
     private final long maxUnwrittenBytes;
     private @Nullable Proposer proposer;
     private long nextTransferNanos;
@@ -45,6 +46,7 @@ public final class SequencerNode implements Node {
         batchFeed = new BatchFeed(runtime, raft, log, committedState);
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
+        roundTrips = new RoundTripMonitor(runtime);
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
     }
 
@@ -62,6 +64,8 @@ public final class SequencerNode implements Node {
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link.getPeer(), message);
+                case MessageType.PING -> roundTrips.onPing(link, message);
+                case MessageType.PONG -> roundTrips.onPong(link, message);
                 default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
             }
         }
@@ -78,6 +82,9 @@ public final class SequencerNode implements Node {
     public long doWork(long nowNanos) {
         raft.updateState();
         updateProposer();
+        if (roundTrips.checkLeader(raft.hasHealthyQuorum(), committedState.getPosition(), nowNanos)) {
+            raft.transferLeadership();
+        }
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         retention.checkSegments(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));

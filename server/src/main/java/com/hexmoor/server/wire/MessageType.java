@@ -23,6 +23,12 @@ public final class MessageType {
     /** Replica to sequencers: count, then for each hosted replica varint ledger and varint durable position. */
     public static final int DURABLE_POSITIONS = 45;
 
+    /** Sequencer to sequencer: varint time of sending. */
+    public static final int PING = 46;
+
+    /** Reply to PING: its time, then the varint median round trip to the third sequencer in nanoseconds, or 0. */
+    public static final int PONG = 47;
+
     /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
     public static final int SUBSCRIBE_RESULTS = 50;
 

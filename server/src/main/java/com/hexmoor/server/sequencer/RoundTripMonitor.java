@@ -1,0 +1,120 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.MessageType;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Finds a leader whose machine or network is slow, but not slow enough to lose an election. Every transfer crosses the
+ * leader four times, so it gives way if its followers reach each other much faster than it reaches either. The pings
+ * have their own links, where no log entries queue ahead of them.
+ */
+final class RoundTripMonitor {
+    private static final long PING_INTERVAL_NANOS = 50_000_000;
+    private static final int PINGS_PER_WINDOW = 40;
+    private static final long UNKNOWN = 0;
+
+    /** A healthy leader is busier than its followers, and so somewhat slower; see journal/cluster-latency.md. */
+    private static final int SLOWDOWN_FACTOR = 2;
+
+    private static final long SLOWDOWN_MARGIN_NANOS = 2_000_000;
+    private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
+    private static final long MAX_BACKOFF_NANOS = 60 * MIN_BACKOFF_NANOS;
+
+    private static final class Peer {
+        final int index;
+        final LongArrayList samples = new LongArrayList();
+        long medianNanos = UNKNOWN;
+
+        /** The peer's median round trip to the third sequencer. */
+        long reportedNanos = UNKNOWN;
+
+        Peer(int index) {
+            this.index = index;
+        }
+
+        void closeWindow() {
+            long[] sorted = samples.longStream().sorted().toArray();
+            medianNanos = sorted.length < PINGS_PER_WINDOW / 2 ? UNKNOWN : sorted[sorted.length / 2];
+            samples.clear();
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final PeerLinks links;
+    private final List<Peer> peers;
+    private long nextPingNanos;
+    private long pingedPosition;
+    private int pingCount;
+    private int slowWindowCount;
+    private long nextTransferNanos;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+
+    RoundTripMonitor(NodeRuntime runtime) {
+        this.runtime = runtime;
+        links = new PeerLinks(runtime);
+        peers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .filter(node -> node.index() != runtime.getSelf().index())
+                .map(node -> new Peer(node.index()))
+                .toList();
+    }
+
+    void onPing(Link link, ByteReader message) {
+        Peer third = peers.get(1 - findSlot(link));
+        link.send(new ByteWriter()
+                .writeByte(MessageType.PONG)
+                .writeVarint(message.readVarint())
+                .writeVarint(third.medianNanos));
+    }
+
+    void onPong(Link link, ByteReader message) {
+        Peer peer = peers.get(findSlot(link));
+        peer.samples.addLong(Math.max(1, runtime.getNanoTime() - message.readVarint()));
+        peer.reportedNanos = message.readVarint();
+    }
+
+    /** Pings the peers while the committed position advances, and returns whether to transfer the leadership now. */
+    boolean checkLeader(boolean isLeader, long position, long nowNanos) {
+        if (position == pingedPosition || nowNanos < nextPingNanos) {
+            return false;
+        }
+        pingedPosition = position;
+        nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
+        var ping = new ByteWriter().writeByte(MessageType.PING).writeVarint(nowNanos);
+        peers.forEach(peer -> links.getLink(peer.index).send(ping));
+        if (++pingCount % PINGS_PER_WINDOW != 0) {
+            return false;
+        }
+        peers.forEach(Peer::closeWindow);
+        long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);
+        long followersNanos = Math.min(peers.getFirst().reportedNanos, peers.getLast().reportedNanos);
+        boolean isSlow =
+                followersNanos != UNKNOWN && ownNanos > SLOWDOWN_FACTOR * followersNanos + SLOWDOWN_MARGIN_NANOS;
+        slowWindowCount = isLeader && isSlow ? slowWindowCount + 1 : 0;
+        if (slowWindowCount < 2 || nowNanos < nextTransferNanos) {
+            return false;
+        }
+        // Under a load that would slow any leader, the transfers become rare.
+        nextTransferNanos = nowNanos + backoffNanos;
+        backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        runtime.log(
+                Level.WARNING,
+                "leader_slow",
+                "round_trip_micros",
+                ownNanos / 1000,
+                "followers_round_trip_micros",
+                followersNanos / 1000);
+        return true;
+    }
+
+    private int findSlot(Link link) {
+        return peers.getFirst().index == link.getPeer() ? 0 : 1;
+    }
+}
