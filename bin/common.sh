@@ -29,6 +29,18 @@ run_maven() {
     (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn -B -ntp "$@")
 }
 
+# Compiles the testing module into target/$1, and sets `class_path` for it. $2 is Maven's scope: runtime or test.
+compile_testing_module() {
+    local build=target/$1 scope=$2
+    local output=$root/testing/$build
+    run_maven -q -pl testing -am -Dhexmoor.buildDirectory="$build" test-compile \
+        dependency:build-classpath -DincludeScope="$scope" -Dmdep.outputFile="$build/classpath" >&2
+    class_path=$output/classes:$(<"$output/classpath")
+    if [[ $scope == test ]]; then
+        class_path=$output/test-classes:$class_path
+    fi
+}
+
 # Sets `library_directory` to the jars of the current sources, and builds them if necessary. A build is named by the
 # hash of its sources and never changes, so a rebuild cannot replace the jars of a running node.
 find_or_build_libraries() {
