@@ -117,7 +117,7 @@ final class Proposer {
         // A segment ends only before a batch, so the last two segments hold the newest committed batch.
         if (segment != null
                 && segment.getEndPosition() > segment.getStartPosition()
-                && (segment.getByteCount() + buffer.getLength() + LogEntry.HEADER_BYTES > log.getSegmentBytes()
+                && (segment.getByteCount() + buffer.getLength() + LogEntry.HEADER_BYTES > log.getByteLimit(segment)
                         || segment.getEntryCount() >= MAX_ENTRIES_PER_SEGMENT)) {
             appendEntry(LogEntry.SEGMENT_END, start.position(), LogEntry.createBuffer(0));
         }

@@ -53,12 +53,12 @@ class SequencerFailoverTest {
     @Test
     void keepsLeaderWhenIsolatedFollowerReturns() {
         int leader = group.findLeader();
-        double term = readMetric(leader, "hexmoor_raft_term");
+        double term = group.readMetric(leader, "hexmoor_raft_term");
         group.cluster.getNetwork().isolate((leader + 1) % 3);
         group.scheduler.runFor(10 * SECOND);
         group.cluster.getNetwork().heal();
         group.waitUntilReady();
-        assertThat(readMetric(leader, "hexmoor_raft_term")).isEqualTo(term);
+        assertThat(group.readMetric(leader, "hexmoor_raft_term")).isEqualTo(term);
     }
 
     @Test
@@ -83,8 +83,8 @@ class SequencerFailoverTest {
         group.getMachine(follower).crash();
         group.getMachine(follower).setDisk(new SimulatedDisk(group.scheduler.getRandom()));
         group.start(follower);
-        group.waitUntil("the follower is trusted", () -> readMetric(follower, "hexmoor_raft_trusted") == 1);
-        assertThat(readMetric(follower, LAST_INDEX)).isEqualTo(readMetric(leader, LAST_INDEX));
+        group.waitUntil("the follower is trusted", () -> group.readMetric(follower, "hexmoor_raft_trusted") == 1);
+        assertThat(group.readMetric(follower, LAST_INDEX)).isEqualTo(group.readMetric(leader, LAST_INDEX));
     }
 
     @Test
@@ -99,13 +99,13 @@ class SequencerFailoverTest {
         group.waitUntil("the leader steps down", () -> !group.getStatus(leader).leader());
         // The blocked appends must be lost, not delivered late.
         group.scheduler.runFor(20 * SECOND);
-        double oldCommitIndex = readMetric(leader, COMMIT_INDEX);
-        double oldLastIndex = readMetric(leader, LAST_INDEX);
+        double oldCommitIndex = group.readMetric(leader, COMMIT_INDEX);
+        double oldLastIndex = group.readMetric(leader, LAST_INDEX);
         assertThat(oldLastIndex).isGreaterThan(oldCommitIndex + 30);
 
         group.cluster.getNetwork().heal();
-        group.waitUntil("the commit index advances", () -> readMetric(leader, COMMIT_INDEX) > oldCommitIndex);
-        assertThat(readMetric(leader, COMMIT_INDEX)).isGreaterThan(oldLastIndex);
+        group.waitUntil("the commit index advances", () -> group.readMetric(leader, COMMIT_INDEX) > oldCommitIndex);
+        assertThat(group.readMetric(leader, COMMIT_INDEX)).isGreaterThan(oldLastIndex);
     }
 
     @Test
@@ -231,9 +231,5 @@ class SequencerFailoverTest {
             group.checkAcknowledgements();
         }
         return longestNanos;
-    }
-
-    private double readMetric(int sequencer, String name) {
-        return group.getMachine(sequencer).getRunningProcess().sumMetric(name);
     }
 }

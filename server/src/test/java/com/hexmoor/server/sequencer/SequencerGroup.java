@@ -92,6 +92,10 @@ final class SequencerGroup {
         return getMachine(sequencer).getRunningProcess().getNode().getStatus();
     }
 
+    double readMetric(int sequencer, String name) {
+        return getMachine(sequencer).getRunningProcess().sumMetric(name);
+    }
+
     boolean isReady(int sequencer) {
         return getMachine(sequencer).isActive() && getStatus(sequencer).ready();
     }

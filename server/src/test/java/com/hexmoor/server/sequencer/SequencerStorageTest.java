@@ -73,6 +73,25 @@ class SequencerStorageTest {
         assertThat(usedBytes[9]).isLessThanOrEqualTo(usedBytes[2] + 4000);
     }
 
+    /** A snapshot lists each unconfirmed chunk, so with this backlog it exceeds log_segment_bytes. */
+    @Test
+    void backlogDoesNotFillLogWithSnapshots() {
+        group = new SequencerGroup(1, Map.of("batch_max_bytes", "200"));
+        for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
+            group.runOnGateway(
+                    gatewayIndex, gateway -> IntStream.range(0, 1000).forEach(_ -> gateway.appendTransfers(USD, 10)));
+        }
+
+        group.checkAcknowledgements();
+
+        long chunkBytes = group.gateways.stream()
+                .flatMap(gateway -> gateway.chunks.stream())
+                .mapToLong(chunk -> chunk.length)
+                .sum();
+        assertThat(group.readMetric(group.findLeader(), "hexmoor_log_appended_bytes_total"))
+                .isLessThan(2.0 * chunkBytes);
+    }
+
     @Test
     void refusesCursorOfAnotherLog() {
         group.commitChunks(USD, 10);

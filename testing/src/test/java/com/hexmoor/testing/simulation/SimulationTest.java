@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,16 @@ class SimulationTest {
         assertThat(command.execute("0", "--count", Integer.toString(SEED_COUNT)))
                 .as("exit code; replay a failing seed with bin/simulate SEED --trace")
                 .isZero();
+    }
+
+    /**
+     * Seeds that have failed. A change to a node shifts their delays, but they keep their topology, settings and bursts.
+     * Each cause also has a scripted test, which docs/testing.md lists.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {122823, 126228, 652305, 657677, 902961, 957032})
+    void formerlyFailingSeedKeepsEveryPromise(long seed) {
+        assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();
     }
 
     @ParameterizedTest
