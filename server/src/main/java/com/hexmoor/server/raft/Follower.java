@@ -16,6 +16,7 @@ final class Follower {
     private Link link;
     private long lastContactNanos;
     private long leaderCommitIndex;
+    private long leaderDurableIndex;
     private long stream;
     private long round;
     private long matchedIndex;
@@ -48,6 +49,7 @@ final class Follower {
         link = source;
         lastContactNanos = state.runtime.getNanoTime();
         leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+        leaderDurableIndex = Math.max(leaderDurableIndex, append.durableIndex());
         if (!matchesPreviousEntry(append)) {
             sendReply(append.stream(), false, state.getCommitIndex());
             return;
@@ -63,9 +65,23 @@ final class Follower {
         state.commitThrough(Math.min(leaderCommitIndex, matchedIndex));
     }
 
+    /**
+     * Commits what this node and the leader have both made durable, a round trip before the leader could announce it.
+     * As on the leader, only a trusted copy of an entry of the current term counts.
+     */
+    void advanceCommitIndex() {
+        long index = Math.min(leaderDurableIndex, getDurableMatchedIndex());
+        if (index > state.getCommitIndex()
+                && state.getMajority() <= 2
+                && restartRule.isTrusted()
+                && log.findTerm(index) == state.getTerm()) {
+            state.commitThrough(index);
+        }
+    }
+
     /** Acknowledges what has become durable, and answers the latest heartbeat. */
     void acknowledge() {
-        long index = Math.min(matchedIndex, log.getWriter().getDurableIndex());
+        long index = getDurableMatchedIndex();
         if (index >= catchUpIndex && state.isTermDurable() && !restartRule.isTrusted()) {
             restartRule.onCaughtUp();
             isReplyDue |= restartRule.isTrusted();
@@ -75,6 +91,10 @@ final class Follower {
             acknowledgedIndex = index;
             sendReply(stream, true, index);
         }
+    }
+
+    private long getDurableMatchedIndex() {
+        return Math.min(matchedIndex, log.getWriter().getDurableIndex());
     }
 
     private boolean matchesPreviousEntry(Append append) {

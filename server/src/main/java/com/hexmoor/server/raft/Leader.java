@@ -3,6 +3,7 @@ package com.hexmoor.server.raft;
 import com.hexmoor.server.raft.RaftMessage.AppendReply;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -12,10 +13,15 @@ final class Leader {
     /** Check-quorum ends the leadership after this many election timeouts without a reply. */
     private static final int QUORUM_TIMEOUT_FACTOR = 4;
 
+    /** Rounds from this one on are confirmed only once index is committed here, since a follower may have done so. */
+    private record ReadBarrier(long round, long index) {}
+
     private final RaftState state;
     private final BackgroundQueue readQueue;
     private final Replicator[] replicators;
     private final long firstIndexOfTerm;
+    private final ArrayDeque<ReadBarrier> readBarriers = new ArrayDeque<>();
+    private long sentDurableIndex;
     private long round = 1;
     private boolean isRoundRequested;
     private long nextHeartbeatNanos;
@@ -60,9 +66,10 @@ final class Leader {
         return round + 1;
     }
 
-    /** Returns the last round that a trusted majority has answered. */
+    /** Returns the last round that a trusted majority has answered, and before which no node has committed more. */
     long getConfirmedRound() {
-        return findMajorityValue(round, Replicator::getConfirmedRound);
+        long limitRound = readBarriers.isEmpty() ? round : readBarriers.getFirst().round - 1;
+        return Math.min(limitRound, findMajorityValue(round, Replicator::getConfirmedRound));
     }
 
     /** Hands the leadership to the first healthy follower that has the whole log, giving up after two timeouts. */
@@ -90,6 +97,9 @@ final class Leader {
         if (index >= firstIndexOfTerm) {
             state.commitThrough(index);
         }
+        while (!readBarriers.isEmpty() && readBarriers.getFirst().index <= state.getCommitIndex()) {
+            readBarriers.removeFirst();
+        }
     }
 
     /** Sends what is due to each follower, and returns the time of the next heartbeat. */
@@ -99,8 +109,9 @@ final class Leader {
             unansweredHeartbeatCount++;
             isRoundRequested = true;
         }
-        round += isRoundRequested ? 1 : 0;
-        isRoundRequested = false;
+        if (isRoundRequested) {
+            startRound();
+        }
         long lastIndex = state.log.getLastIndex();
         for (int slot = 0; slot < replicators.length; slot++) {
             Link link = state.links.getLink(state.peers.get(slot));
@@ -109,6 +120,7 @@ final class Leader {
             }
             Replicator replicator = replicators[slot];
             replicator.replicate(round, nowNanos);
+            sentDurableIndex = Math.max(sentDurableIndex, replicator.getSentDurableIndex());
             if (isTransferring()
                     && !isTransferSent
                     && replicator.isHealthy()
@@ -119,6 +131,14 @@ final class Leader {
             }
         }
         return nextHeartbeatNanos;
+    }
+
+    private void startRound() {
+        isRoundRequested = false;
+        round++;
+        if (sentDurableIndex > (readBarriers.isEmpty() ? state.getCommitIndex() : readBarriers.getLast().index)) {
+            readBarriers.add(new ReadBarrier(round, sentDurableIndex));
+        }
     }
 
     private boolean formsMajority(Predicate<Replicator> condition) {

@@ -2,6 +2,7 @@ package com.hexmoor.server.raft;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.raft.RaftMessage.Append;
 import com.hexmoor.server.raft.RaftMessage.AppendReply;
 import com.hexmoor.server.raft.RaftMessage.TermQuery;
@@ -61,6 +62,11 @@ public final class Raft {
 
     public long getCommitIndex() {
         return state.getCommitIndex();
+    }
+
+    /** Returns the median of the group's wall clocks. It may decrease. */
+    public long getEpochMillis() {
+        return state.clock.getEpochMillis();
     }
 
     public boolean isLeader() {
@@ -145,7 +151,11 @@ public final class Raft {
         switch (type) {
             case SegmentRepair.FETCH_SEGMENT -> repair.onFetchSegment(link, message);
             case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
-            default -> onRaftMessage(link, RaftMessage.decode(type, message));
+            case RaftState.TIMESTAMPED_MESSAGE -> {
+                state.clock.addSample(link.getPeer(), message.readLong());
+                onRaftMessage(link, RaftMessage.decode(message.readByte(), message));
+            }
+            default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
         }
     }
 
@@ -165,6 +175,9 @@ public final class Raft {
             restartRule.onCaughtUp();
             leader = new Leader(state, readQueue);
             state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
+        }
+        if (follower != null) {
+            follower.advanceCommitIndex();
         }
         if (leader != null) {
             leader.advanceCommitIndex();
@@ -281,6 +294,10 @@ public final class Raft {
         runtime.registerMetric("hexmoor_raft_last_index", "The last appended entry.", log::getLastIndex);
         runtime.registerMetric(
                 "hexmoor_raft_election_timeout_seconds", "The adaptive timeout.", () -> state.timeout.getNanos() / 1e9);
+        runtime.registerMetric(
+                "hexmoor_raft_clock_offset_seconds",
+                "This node's wall clock minus the median of the sequencers' clocks.",
+                () -> (runtime.getEpochMillis() - getEpochMillis()) / 1e3);
         runtime.registerMetric("hexmoor_log_appended_bytes_total", "Bytes appended.", writer::getAppendedBytes);
         runtime.registerMetric("hexmoor_log_unwritten_bytes", "Bytes not yet durable.", writer::getUnwrittenBytes);
         runtime.registerMetric("hexmoor_log_syncs_total", "Groups of writes made durable.", writer::getGroupCount);

@@ -38,6 +38,7 @@ sealed interface RaftMessage {
                         in.readSignedVarint(),
                         in.readVarint(),
                         in.readVarint(),
+                        in.readVarint(),
                         decodeEntries(in));
             case APPEND_REPLY ->
                 new AppendReply(
@@ -103,6 +104,7 @@ sealed interface RaftMessage {
      *
      * @param stream increases whenever the leader rewinds, so that it can ignore the rejections of older appends
      * @param round increases with each heartbeat; a reply that echoes it confirms the leadership for reads
+     * @param durableIndex the last entry sent so far that the leader has fsynced
      */
     record Append(
             long term,
@@ -111,6 +113,7 @@ sealed interface RaftMessage {
             long previousIndex,
             long previousTerm,
             long commitIndex,
+            long durableIndex,
             long lastIndex,
             List<LogEntry> entries)
             implements RaftMessage {
@@ -118,7 +121,7 @@ sealed interface RaftMessage {
         public void encode(ByteWriter out) {
             out.writeByte(APPEND).writeVarint(term).writeVarint(stream).writeVarint(round);
             out.writeVarint(previousIndex).writeSignedVarint(previousTerm);
-            out.writeVarint(commitIndex).writeVarint(lastIndex);
+            out.writeVarint(commitIndex).writeVarint(durableIndex).writeVarint(lastIndex);
             entries.forEach(entry -> entry.encode(out));
         }
     }

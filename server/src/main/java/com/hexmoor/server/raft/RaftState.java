@@ -9,8 +9,11 @@ import com.hexmoor.server.runtime.PeerLinks;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** What election and replication share: the term, the commit index, the log and the links. */
+/** What election and replication share: the term, the commit index, the log, the links and the clock. */
 final class RaftState {
+    /** The type of the envelope of every {@link RaftMessage}: long wall-clock time of the sender, then the message. */
+    static final int TIMESTAMPED_MESSAGE = 10;
+
     private record HeldMessage(Link link, RaftMessage message) {}
 
     final NodeRuntime runtime;
@@ -19,6 +22,7 @@ final class RaftState {
     final List<Integer> peers;
     final PeerLinks links;
     final ElectionTimeout timeout;
+    final GroupClock clock;
 
     private final Raft.StateMachine stateMachine;
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
@@ -38,6 +42,7 @@ final class RaftState {
                 .toList();
         links = new PeerLinks(runtime);
         timeout = new ElectionTimeout(runtime);
+        clock = new GroupClock(runtime, peers);
         term = log.getWriter().getDurableTerm();
         commitIndex = log.getReplayStartIndex();
     }
@@ -90,7 +95,7 @@ final class RaftState {
         while (!heldMessages.isEmpty()
                 && heldMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
             HeldMessage held = heldMessages.removeFirst();
-            held.message.encode(out.clear());
+            held.message.encode(out.clear().writeByte(TIMESTAMPED_MESSAGE).writeLong(runtime.getEpochMillis()));
             held.link.send(out);
         }
     }

@@ -25,6 +25,7 @@ final class Replicator {
     private long sentIndex;
     private long sentRound;
     private long sentCommitIndex;
+    private long sentDurableIndex;
     private boolean isReading;
     private long nextReadNanos;
     private List<LogEntry> loadedEntries = List.of();
@@ -52,6 +53,11 @@ final class Replicator {
     /** Returns the acknowledged index that counts toward a commit. */
     long getTrustedMatchIndex() {
         return isTrusted ? matchIndex : 0;
+    }
+
+    /** Returns the highest index that the follower may commit without this node, from its own copy and this node's. */
+    long getSentDurableIndex() {
+        return sentDurableIndex;
     }
 
     long getConfirmedRound() {
@@ -89,7 +95,7 @@ final class Replicator {
         }
     }
 
-    /** Sends the entries that fit in the window, and otherwise a heartbeat if round or the commit index is new. */
+    /** Sends the entries that fit in the window, and otherwise a heartbeat if round is new or it could cause a commit. */
     void replicate(long round, long nowNanos) {
         if (!link.isOpen() || link.getQueuedBytes() > 2 * windowBytes) {
             return;
@@ -105,7 +111,11 @@ final class Replicator {
             appendsInFlight.add(new SentAppend(sentIndex, byteCount));
             bytesInFlight += byteCount;
         }
-        if (round > sentRound || Math.min(state.getCommitIndex(), sentIndex) > sentCommitIndex) {
+        long knownCommitIndex = Math.max(sentCommitIndex, Math.min(sentDurableIndex, getTrustedMatchIndex()));
+        if (round > sentRound
+                || Math.min(state.getCommitIndex(), sentIndex) > knownCommitIndex
+                || Math.min(log.getWriter().getDurableIndex(), sentIndex)
+                        > Math.max(sentDurableIndex, sentCommitIndex)) {
             sendAppend(round, List.of());
         }
     }
@@ -142,6 +152,8 @@ final class Replicator {
     private void sendAppend(long round, List<LogEntry> entries) {
         sentRound = round;
         sentCommitIndex = state.getCommitIndex();
+        long endIndex = entries.isEmpty() ? sentIndex : entries.getLast().getIndex();
+        sentDurableIndex = Math.max(sentDurableIndex, Math.min(log.getWriter().getDurableIndex(), endIndex));
         long previousTerm = log.findTerm(sentIndex);
         state.send(
                 link,
@@ -152,6 +164,7 @@ final class Replicator {
                         sentIndex,
                         previousTerm,
                         sentCommitIndex,
+                        sentDurableIndex,
                         log.getLastIndex(),
                         entries));
     }

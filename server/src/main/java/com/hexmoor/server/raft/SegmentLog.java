@@ -85,6 +85,12 @@ public final class SegmentLog {
         return last == null ? 0 : last.getLastIndex();
     }
 
+    /** Returns the position of the last operation, committed or not. */
+    public long getLastPosition() {
+        Segment last = findLastSegment();
+        return last == null ? 0 : last.getEndPosition();
+    }
+
     public DiskSpace getDiskSpace() {
         return writer.getDiskSpace();
     }

@@ -107,7 +107,7 @@ public final class SequencerNode implements Node {
         retention.addProblems(problems, runtime.getNanoTime());
         if (isLogBehindReplica()) {
             problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
-                    + ", but the log ends at " + committedState.getPosition()
+                    + ", but the log ends at " + log.getLastPosition()
                     + ": the sequencers have lost data, and admit nothing until their disks are restored.");
         } else if (raft.isLeader() && !isLogVerified()) {
             problems.add("Admits nothing until it has committed in its term and a ledger replica has reported.");
@@ -135,8 +135,9 @@ public final class SequencerNode implements Node {
         return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !isLogBehindReplica();
     }
 
+    /** A replica may be ahead of this node's commit index, because a follower can commit first. */
     private boolean isLogBehindReplica() {
-        return raft.hasCommittedInTerm() && retention.getHighestReportedPosition() > committedState.getPosition();
+        return raft.hasCommittedInTerm() && retention.getHighestReportedPosition() > log.getLastPosition();
     }
 
     private void applyEntry(LogEntry entry) {

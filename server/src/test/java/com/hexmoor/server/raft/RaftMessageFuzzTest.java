@@ -11,7 +11,7 @@ class RaftMessageFuzzTest {
         LogEntry entry = LogEntry.create(LogEntry.createBuffer(8).writeLong(5), 3, 2, 1, 1, 0, 0);
         return Stream.<RaftMessage>of(
                         new RaftMessage.VoteRequest(3, true, 9, 2),
-                        new RaftMessage.Append(3, 1, 1, 1, 1, 1, 2, List.of(entry)),
+                        new RaftMessage.Append(3, 1, 1, 1, 1, 1, 1, 2, List.of(entry)),
                         new RaftMessage.AppendReply(3, 1, 1, true, 2, true, DiskSpace.SUFFICIENT))
                 .flatMap(message -> Fuzzing.listVariants(message::encode));
     }

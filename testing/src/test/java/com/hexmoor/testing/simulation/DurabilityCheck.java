@@ -1,7 +1,6 @@
 package com.hexmoor.testing.simulation;
 
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.raft.Segment;
 import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -54,7 +53,6 @@ final class DurabilityCheck {
         clone.setDisk(machine.getDisk().copy());
         clone.getDisk().losePower(0);
         clone.start(_ -> new ScriptedNode((_, _) -> {}));
-        Segment lastSegment = new SegmentLog(clone.getRunningProcess()).findLastSegment();
-        return lastSegment == null ? 0 : lastSegment.getEndPosition();
+        return new SegmentLog(clone.getRunningProcess()).getLastPosition();
     }
 }

@@ -141,8 +141,7 @@ final class FaultInjector {
                 slowed.forEach(member -> member.setTaskDelayNanos(random.drawLogUniform(5, 300) * MILLISECOND));
                 scheduleRepair(() -> slowed.forEach(member -> member.setTaskDelayNanos(MILLISECOND)));
             }
-            case CLOCK_JUMP ->
-                machine.setClockOffsetMillis(random.drawLogUniform(1, 100_000_000) * random.drawInt(-1, 1));
+            case CLOCK_JUMP -> context.getClockCheck().injectClockJump(machine);
             case FULL_DISK -> {
                 SimulatedDisk disk = machine.getDisk();
                 disk.setCapacityBytes(disk.getUsedBytes() + random.drawLogUniform(1, 20_000));

@@ -45,6 +45,8 @@ class FormatVersionTest {
         assertThat(fixture.getOrderFile()).hasContent(FormatFixture.formatOrder(order));
 
         SimulationContext context = fixture.loadCluster();
+        // The simulated wall clock starts again where the fixture's did, and must pass the last batch's time.
+        context.getScheduler().runFor(60 * SECOND);
         verifyReplicasAlone(context);
 
         // The audit requires each published operation to have been submitted before any client saw its position.

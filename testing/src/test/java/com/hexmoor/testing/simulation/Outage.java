@@ -52,6 +52,11 @@ final class Outage {
             context.getScheduler()
                     .schedule(startNanos + random.source().nextLong(spreadNanos), () -> stopMachine(target));
         }
+        SimulatedMachine sequencer = random.pickElement(context.findMachines(node -> node.role() == Role.SEQUENCER));
+        context.getScheduler()
+                .schedule(
+                        random.source().nextLong(trafficNanos),
+                        () -> context.getClockCheck().injectClockJump(sequencer));
         context.getScheduler().runFor(Math.max(trafficNanos, startNanos + spreadNanos) + 1);
         if (scenario != Scenario.LEDGER_LOST) {
             requireFinished(workload.getCalls().stream()

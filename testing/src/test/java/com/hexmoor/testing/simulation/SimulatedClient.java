@@ -87,11 +87,13 @@ final class SimulatedClient {
     /** Sends calls in one frame. */
     void submitCalls(List<Call> calls) {
         Connection current = getConnection();
+        long submissionMillis = context.getClockCheck().getTrueEpochMillis();
         var items = new ArrayList<Connection.Item>();
         for (Call call : calls) {
             call.attemptCount++;
             Submission submission = context.getHistory().recordSubmission(connectionId, principal, call.operation);
-            items.add(new Connection.Item(call.operation, result -> onResult(call, submission, result)));
+            items.add(new Connection.Item(
+                    call.operation, result -> onResult(call, submission, submissionMillis, result)));
         }
         current.submitItems(items, timeoutMillis);
         context.fireTrigger(Trigger.SUBMISSION, null);
@@ -129,13 +131,16 @@ final class SimulatedClient {
         }
     }
 
-    private void onResult(Call call, Submission submission, @Nullable Result result) {
+    private void onResult(Call call, Submission submission, long submissionMillis, @Nullable Result result) {
         context.getScheduler().trace(() -> "client " + principal + " " + call.operation + " -> " + result);
         context.getStatistics().addCount("attempt." + (result == null ? "disconnected" : result.code()), 1);
         if (result != null) {
             call.lastResult = result;
             context.getHistory().recordResult(submission, result);
             seenPosition = Math.max(seenPosition, result.position());
+            if (result.time() != null && !result.duplicate()) {
+                context.getClockCheck().checkBatchTime(result.time().toEpochMilli(), submissionMillis);
+            }
             if (!result.code().isRetryable()) {
                 require(
                         result.status().isFinal() == OperationGenerator.isValid(call.operation),

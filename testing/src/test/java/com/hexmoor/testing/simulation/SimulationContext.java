@@ -29,6 +29,7 @@ final class SimulationContext {
     private final boolean usesClientLibrary;
     private final ClientHistory history;
     private final Statistics statistics = new Statistics();
+    private final ClockCheck clockCheck = new ClockCheck(this);
     private final Map<Trigger, List<Consumer<@Nullable SimulatedMachine>>> triggeredActions =
             new EnumMap<>(Trigger.class);
     private final Map<String, List<StatementEntry>> entriesBeforeCursor = new HashMap<>();
@@ -70,6 +71,10 @@ final class SimulationContext {
 
     ClientHistory getHistory() {
         return history;
+    }
+
+    ClockCheck getClockCheck() {
+        return clockCheck;
     }
 
     Statistics getStatistics() {

@@ -1,0 +1,123 @@
+package com.hexmoor.server.sequencer;
+
+import static com.hexmoor.server.sequencer.SequencerGroup.USD;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Batch time while one sequencer's wall clock is wrong. */
+class SequencerClockTest {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long MAX_ERROR_MILLIS = 10;
+
+    private final SequencerGroup group = new SequencerGroup(1, Map.of());
+    private final int leader = group.findLeader();
+    private final int firstFollower = (leader + 1) % 3;
+    private final int secondFollower = (leader + 2) % 3;
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresJumpOnAnyOneSequencer(long offsetMillis) {
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            checkBatchTimeDuringJump(sequencer, offsetMillis);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresJumpWhileOneSequencerIsDead(long offsetMillis) {
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(5 * SECOND);
+
+        checkBatchTimeDuringJump(leader, offsetMillis);
+        checkBatchTimeDuringJump(firstFollower, offsetMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresClockOfNewLeaderThatStartedWithIt(long offsetMillis) {
+        restartWithClockOffset(firstFollower, offsetMillis);
+
+        electFirstFollower();
+
+        checkBatchTime();
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    /** Followers exchange no messages, so the first one's only sample of the second is from before the correction. */
+    @Test
+    void forgetsClockThatWasCorrected() {
+        group.getMachine(secondFollower).setClockOffsetMillis(DAY_MILLIS);
+        restartWithClockOffset(firstFollower, 0);
+        group.getMachine(secondFollower).setClockOffsetMillis(0);
+        group.scheduler.runFor(5 * SECOND);
+        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
+        group.scheduler.runFor(SECOND);
+
+        electFirstFollower();
+
+        checkBatchTime();
+    }
+
+    @Test
+    void ignoresDelayOfMessages() {
+        group.cluster.getNetwork().setExtraLatencyNanos(firstFollower, SECOND / 20);
+        group.cluster.getNetwork().setExtraLatencyNanos(secondFollower, SECOND / 20);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTime();
+    }
+
+    @Test
+    void followsJumpOfTwoClocks() {
+        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
+        group.getMachine(secondFollower).setClockOffsetMillis(DAY_MILLIS);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTime(DAY_MILLIS);
+        assertThat(group.readMetric(leader, "hexmoor_raft_clock_offset_seconds"))
+                .isBetween(-86_401.0, -86_399.0);
+    }
+
+    private void checkBatchTimeDuringJump(int sequencer, long offsetMillis) {
+        group.getMachine(sequencer).setClockOffsetMillis(offsetMillis);
+        checkBatchTime();
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+        group.getMachine(sequencer).setClockOffsetMillis(0);
+        group.scheduler.runFor(SECOND);
+    }
+
+    private void restartWithClockOffset(int sequencer, long offsetMillis) {
+        group.getMachine(sequencer).crash();
+        group.getMachine(sequencer).setClockOffsetMillis(offsetMillis);
+        group.start(sequencer);
+        group.waitUntilReady();
+    }
+
+    /** Gives the first follower the longer log, and kills the leader. */
+    private void electFirstFollower() {
+        group.cluster.getNetwork().block(leader, secondFollower);
+        group.commitChunks(USD, 1);
+        group.getMachine(leader).crash();
+        group.waitUntil("the first follower leads", () -> group.findLeader() == firstFollower);
+    }
+
+    private void checkBatchTime() {
+        checkBatchTime(0);
+    }
+
+    private void checkBatchTime(long expectedOffsetMillis) {
+        long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        group.commitChunks(USD, 1);
+        long endMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        assertThat(group.gateways.getFirst().placements.getLast().timeMillis() - expectedOffsetMillis)
+                .isBetween(startMillis - MAX_ERROR_MILLIS, endMillis + MAX_ERROR_MILLIS);
+    }
+}

@@ -1,0 +1,56 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Makes wall clocks jump, and checks batch times against the true time until two sequencers have had a wrong clock. */
+final class ClockCheck {
+    /** A sample and the monotonic clock that extrapolates it are each rounded to milliseconds. */
+    private static final long MAX_LEAD_MILLIS = 2;
+
+    /** The sequencers see each other's clocks late by the delay of a message. */
+    private static final long MAX_LAG_MILLIS = 100;
+
+    /** Pauses and partitions delay messages by seconds. */
+    private static final long MAX_LAG_WITH_RANDOM_FAULTS_MILLIS = 6000;
+
+    private final SimulationContext context;
+    private final Set<Integer> wrongSequencers = new HashSet<>();
+
+    ClockCheck(SimulationContext context) {
+        this.context = context;
+    }
+
+    long getTrueEpochMillis() {
+        return SimulatedProcess.getTrueEpochMillis(context.getScheduler());
+    }
+
+    /** Sets machine's clock up to a day ahead or behind, or right again. */
+    void injectClockJump(SimulatedMachine machine) {
+        RandomChoices random = context.getRandom();
+        machine.setClockOffsetMillis(random.drawLogUniform(1, 100_000_000) * random.drawInt(-1, 1));
+        if (machine.getConfig().role() == Role.SEQUENCER && machine.getClockOffsetMillis() != 0) {
+            wrongSequencers.add(machine.getConfig().index());
+        }
+    }
+
+    /** Checks the time of an operation that was submitted at the true time submissionMillis, and answered now. */
+    void checkBatchTime(long batchMillis, long submissionMillis) {
+        if (wrongSequencers.size() > 1) {
+            return;
+        }
+        long nowMillis = getTrueEpochMillis();
+        long maxLagMillis =
+                context.getScenario() == Scenario.RANDOM_FAULTS ? MAX_LAG_WITH_RANDOM_FAULTS_MILLIS : MAX_LAG_MILLIS;
+        context.getStatistics().addCount("batch_times_checked.wrong_clocks_" + wrongSequencers.size(), 1);
+        PromiseViolation.require(
+                batchMillis >= submissionMillis - maxLagMillis && batchMillis <= nowMillis + MAX_LEAD_MILLIS,
+                "one wrong clock does not move batch time",
+                () -> "batchMillis=%d, but the operation was submitted at %d and answered at %d"
+                        .formatted(batchMillis, submissionMillis, nowMillis));
+    }
+}
