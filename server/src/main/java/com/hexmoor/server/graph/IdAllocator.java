@@ -1,5 +1,6 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 
 /**

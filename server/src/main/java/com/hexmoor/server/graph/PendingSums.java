@@ -2,6 +2,7 @@ package com.hexmoor.server.graph;
 
 import static com.hexmoor.server.graph.IdAllocator.NONE;
 
+import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

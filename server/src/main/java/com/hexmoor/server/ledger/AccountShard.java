@@ -6,10 +6,10 @@ import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.Padded;
 import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
@@ -30,6 +30,9 @@ final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.
     private long minimum;
     private long maximum;
     private int code;
+
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
 
     // The opening balances since start, as sums of their upper and lower halves, which cannot wrap.
     private long issuedUpper;

@@ -105,7 +105,7 @@ final class Checkpointer {
         long advance(long nowNanos) {
             if (!scanned) {
                 if (nowNanos >= nextStepNanos) {
-                    scanned = !writer.isBacklogged() && scan.advance(slotBudget);
+                    scanned = !writer.isBacklogged() && scan.advanceOnWorkers(runtime.getWorkers(), slotBudget);
                     writer.flush();
                     nextStepNanos = nowNanos + TableScan.STEP_INTERVAL_NANOS;
                 }

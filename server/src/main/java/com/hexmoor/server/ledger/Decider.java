@@ -18,6 +18,7 @@ import java.util.List;
 /** Turns evaluated operations into outcomes, at once or through the graph, and records every outcome. */
 final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     private static final long EXPIRED_READ = LegRead.encodeFailure(Outcome.EXPIRED);
+    private static final int OUTCOME_BITS = 14;
 
     final DependencyGraph graph;
     final OutcomeHash outcomeHash;
@@ -34,6 +35,11 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader reader = new ByteReader();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+
+    /** Locations above outcomes that {@link #addResults} has yet to store in the history. */
+    private final long[] unstoredOutcomes = new long[256];
+
+    private int unstoredCount;
 
     Decider(History history, List<QueuePool> pools, OutcomeHash outcomeHash) {
         this.history = history;
@@ -85,6 +91,15 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
             } else {
                 decideGeneral(plan, operation, allEnqueued);
             }
+        }
+    }
+
+    /** Applies other replicas' reads and outcomes. The caller drains the graph. */
+    void addResults(ByteReader records) {
+        try {
+            ResultStream.decode(records, this);
+        } finally {
+            storeOutcomes();
         }
     }
 
@@ -180,9 +195,21 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         if (location == DependencyGraph.NO_LOCATION) {
             return false;
         }
-        history.setOutcome(location, outcome);
+        unstoredOutcomes[unstoredCount++] = location << OUTCOME_BITS | outcome;
+        if (unstoredCount == unstoredOutcomes.length) {
+            storeOutcomes();
+        }
         publishOutcome(position, outcome, 0, 0);
         return true;
+    }
+
+    /** A loop of its own overlaps the stores' cache misses. */
+    private void storeOutcomes() {
+        for (int item = 0; item < unstoredCount; item++) {
+            long packed = unstoredOutcomes[item];
+            history.setOutcome(packed >>> OUTCOME_BITS, (int) packed & ((1 << OUTCOME_BITS) - 1));
+        }
+        unstoredCount = 0;
     }
 
     private void decideGeneral(Plan plan, int operation, boolean enqueued) {

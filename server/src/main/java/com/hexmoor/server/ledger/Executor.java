@@ -14,7 +14,6 @@ import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
-import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -140,7 +139,7 @@ final class Executor {
 
     /** Applies other replicas' reads and outcomes. */
     void applyResults(ByteReader results) {
-        ResultStream.decode(results, decider);
+        decider.addResults(results);
         graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
     }
 

@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
-import com.hexmoor.server.graph.Padded;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;

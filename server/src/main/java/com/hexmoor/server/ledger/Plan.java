@@ -5,10 +5,12 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.Decision;
-import com.hexmoor.server.graph.Padded;
 import com.hexmoor.server.graph.Rank;
+import com.hexmoor.server.runtime.CacheLines;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.History;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * A run of consecutive operations, decoded into their checks on one ledger. One worker decodes each plan. An operation
@@ -37,6 +39,9 @@ final class Plan extends Padded {
     boolean hasOnlyTransfers;
 
     PlanChecks checks;
+
+    /** Keeps the decoding worker's prefetching loads from being optimized away. */
+    long prefetchSum;
 
     // The ids to claim, by the shard of the id index.
     PlanRegions idRegions;
@@ -72,6 +77,7 @@ final class Plan extends Padded {
         this.idKeys = idKeys;
         checks = new PlanChecks(shardCount, 1);
         idRegions = new PlanRegions(shardCount, 1);
+        growOperations(1);
     }
 
     long getPosition(int operation) {
@@ -121,11 +127,40 @@ final class Plan extends Padded {
     }
 
     /**
-     * Moves the object that decoding writes for every operation to the calling thread's allocation buffer. A long-lived
-     * one ends up sharing cache lines with those of other workers.
+     * Prepares for decoding while other workers do, by taking the previous round's cache lines back. The object that
+     * decoding writes is allocated anew, because a long-lived one ends up sharing lines with those of other workers.
      */
-    void reallocateScratch() {
+    void acquireLines() {
         decoded = new Operation();
+        checks.acquireDecodedLines(checkStarts[operationCount]);
+        for (int shard = 0; shard < idRegions.shardCount; shard++) {
+            Arrays.fill(idHashes, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
+            Arrays.fill(idOperations, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
+        }
+        Arrays.fill(routes, 0, operationCount, DIRECT);
+        Arrays.fill(packedParticipants, 0, operationCount, 0);
+        Arrays.fill(descriptors, 0, operationCount, 0);
+        Arrays.fill(checkStarts, 0, operationCount, 0);
+    }
+
+    /** Loads what applying the checks reads of their operations. The caller must consume the result. */
+    long loadRoutes() {
+        return CacheLines.load(routes, 0, operationCount)
+                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount);
+    }
+
+    /** Loads what adding the REMOTE operations to the graph reads. The caller must consume the result. */
+    long loadRemoteOperations() {
+        long sum = CacheLines.load(routes, 0, operationCount)
+                + CacheLines.load(packedParticipants, 0, operationCount)
+                + CacheLines.load(descriptors, 0, operationCount)
+                + CacheLines.load(checkStarts, 0, operationCount)
+                + CacheLines.load(checks.order, 0, checkStarts[operationCount]);
+        for (int shard = 0; shard < idRegions.shardCount; shard++) {
+            sum += checks.loadAmounts(shard)
+                    + CacheLines.load(checks.handles, checks.regions.getStart(shard), checks.regions.getLimit(shard));
+        }
+        return sum;
     }
 
     void decode(int newFirstIndex, int count) {

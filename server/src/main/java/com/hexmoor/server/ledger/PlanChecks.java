@@ -1,5 +1,8 @@
 package com.hexmoor.server.ledger;
 
+import com.hexmoor.server.runtime.CacheLines;
+import java.util.Arrays;
+
 /**
  * A plan's accesses to accounts of this ledger. A check is named by its index in the arrays, in which each shard has
  * its own region. The decoding worker and the shard's worker write different arrays.
@@ -62,6 +65,40 @@ final class PlanChecks {
         amounts[check] = amount;
         descriptors[check] = operation << OPERATION_SHIFT | rank << RANK_SHIFT | kind;
         return check;
+    }
+
+    /** Takes the cache lines of the previous checks for writing, and destroys those checks. */
+    void acquireDecodedLines(int checkCount) {
+        Arrays.fill(order, 0, checkCount, 0);
+        for (int shard = 0; shard < regions.shardCount; shard++) {
+            Arrays.fill(accounts, regions.getStart(shard), regions.getLimit(shard), 0);
+            Arrays.fill(amounts, regions.getStart(shard), regions.getLimit(shard), 0);
+            Arrays.fill(descriptors, regions.getStart(shard), regions.getLimit(shard), 0);
+        }
+    }
+
+    /** Fetches what shard reads and writes, and clears its reads and handles. The caller must consume the result. */
+    long acquireShardLines(int shard) {
+        int start = regions.getStart(shard);
+        int limit = regions.getLimit(shard);
+        Arrays.fill(reads, start, limit, 0);
+        Arrays.fill(handles, start, limit, NO_HANDLE);
+        return CacheLines.load(accounts, start, limit) + loadAmounts(shard);
+    }
+
+    /** The caller must consume the result. */
+    long loadAmounts(int shard) {
+        return CacheLines.load(amounts, regions.getStart(shard), regions.getLimit(shard))
+                + CacheLines.load(descriptors, regions.getStart(shard), regions.getLimit(shard));
+    }
+
+    /** The caller must consume the result. */
+    long loadReads() {
+        long sum = 0;
+        for (int shard = 0; shard < regions.shardCount; shard++) {
+            sum += CacheLines.load(reads, regions.getStart(shard), regions.getLimit(shard));
+        }
+        return sum;
     }
 
     void setParameters(int check, long first, long second) {

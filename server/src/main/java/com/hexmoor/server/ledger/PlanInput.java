@@ -1,5 +1,6 @@
 package com.hexmoor.server.ledger;
 
+import com.hexmoor.server.runtime.CacheLines;
 import java.util.Arrays;
 
 /** The undecoded operations of one input. */
@@ -16,6 +17,29 @@ final class PlanInput {
     int[] knownOutcomes = new int[0];
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
+
+    /** Takes the cache lines of the first operationCount operations back from the workers. The input must be empty. */
+    void acquireLines(int operationCount) {
+        Arrays.fill(positions, 0, operationCount, 0);
+        Arrays.fill(timesMillis, 0, operationCount, 0);
+        Arrays.fill(locations, 0, operationCount, 0);
+        Arrays.fill(knownOutcomes, 0, operationCount, 0);
+        Arrays.fill(payloadOffsets, 0, operationCount, 0);
+        Arrays.fill(payloadLengths, 0, operationCount, 0);
+    }
+
+    /** Loads a range of operations with their payloads. The caller must consume the result. */
+    long loadOperations(int start, int limit) {
+        return start == limit
+                ? 0
+                : CacheLines.load(positions, start, limit)
+                        + CacheLines.load(timesMillis, start, limit)
+                        + CacheLines.load(locations, start, limit)
+                        + CacheLines.load(knownOutcomes, start, limit)
+                        + CacheLines.load(payloadOffsets, start, limit)
+                        + CacheLines.load(payloadLengths, start, limit)
+                        + CacheLines.load(bytes, payloadOffsets[start], payloadOffsets[limit - 1]);
+    }
 
     void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
         if (count == positions.length) {

@@ -2,7 +2,7 @@ package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.Padded;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.wire.ResultStream;
 

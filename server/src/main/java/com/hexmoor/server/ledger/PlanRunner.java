@@ -32,6 +32,9 @@ final class PlanRunner {
     private final IdChecker[] idCheckers;
     private final Decider decider;
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     /** There is one plan for each shard, and all decode the same input. */
     PlanRunner(
             Plan[] plans,
@@ -74,13 +77,16 @@ final class PlanRunner {
             int start = (int) (input.count * round / roundCount);
             runRound(start, (int) (input.count * (round + 1) / roundCount) - start, minEntryCount);
         }
+        input.acquireLines(input.count);
     }
 
     private void runRound(int start, int count, int minEntryCount) {
         workers.runAll(plans.length, index -> {
             int offset = count * index / plans.length;
-            plans[index].reallocateScratch();
-            preparePlan(plans[index], start + offset, count * (index + 1) / plans.length - offset);
+            int limit = count * (index + 1) / plans.length;
+            plans[index].acquireLines();
+            plans[index].prefetchSum = input.loadOperations(start + offset, start + limit);
+            preparePlan(plans[index], start + offset, limit - offset);
         });
         // A proof assumes that no account is opened and no limit or state changes during the round.
         boolean provable = hasOnlyTransfers();
@@ -103,11 +109,13 @@ final class PlanRunner {
             for (Plan plan : plans) {
                 applyChecks(plan, shard);
             }
+            plans[shard].prefetchSum = plans[shard].checks.loadReads();
             streams[shard] = new ResultStream();
             planResults[shard].recordProven(streams[shard]);
         });
         for (int index = 0; index < plans.length; index++) {
             decider.results.addAll(streams[index]);
+            prefetchSum = plans[index].loadRemoteOperations();
             decider.decideRemaining(planResults[index], true);
         }
         decider.graph.drainOnWorkers(workers, minEntryCount);
@@ -219,6 +227,7 @@ final class PlanRunner {
         shard.volumes.reset(checkCount);
         for (Plan plan : plans) {
             PlanChecks checks = plan.checks;
+            shard.prefetchSum = checks.acquireShardLines(shardIndex);
             shard.findSlots(checks, shardIndex);
             int limit = checks.regions.getLimit(shardIndex);
             for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
@@ -237,6 +246,8 @@ final class PlanRunner {
         AccountShard shard = shards[shardIndex];
         PlanChecks checks = plan.checks;
         int limit = checks.regions.getLimit(shardIndex);
+        shard.prefetchSum =
+                plan.loadRoutes() + shard.table.loadAll(checks.slots, checks.regions.getStart(shardIndex), limit);
         for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
             int operation = checks.getOperation(check);
             byte route = plan.routes[operation];
@@ -256,7 +267,6 @@ final class PlanRunner {
             // The queue's bounds are tighter than the proof's, because they exclude the proven transfers.
             shard.evaluate(checks, check, 0, 0);
         }
-        checks.handles[check] = PlanChecks.NO_HANDLE;
         int knownOutcome = plan.getKnownOutcome(operation);
         if (knownOutcome == Outcome.UNDECIDED) {
             shard.enqueue(checks, check, plan.getPosition(operation), plan.routes[operation] == Plan.REJECTED);

@@ -1,7 +1,9 @@
 package com.hexmoor.server.ledger;
 
+import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.AccountTable;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 
 /** Advances a snapshot of every shard in steps that are short enough to run between slices. */
@@ -9,7 +11,7 @@ final class TableScan {
     /** The pause after each step, which leaves most of a single core to execution. */
     static final long STEP_INTERVAL_NANOS = 500_000;
 
-    private final ArrayDeque<AccountTable.Snapshot> snapshots = new ArrayDeque<>();
+    private final List<AccountTable.Snapshot> snapshots = new ArrayList<>();
 
     TableScan(Accounts accounts, Function<AccountTable, AccountTable.Snapshot> startSnapshot) {
         for (AccountShard shard : accounts.shards) {
@@ -23,5 +25,11 @@ final class TableScan {
             snapshots.removeFirst();
         }
         return snapshots.isEmpty();
+    }
+
+    /** Like {@link #advance}, with slotBudget for each shard. The visitors must accept any thread. */
+    boolean advanceOnWorkers(WorkerPool workers, int slotBudget) {
+        workers.runAll(snapshots.size(), index -> snapshots.get(index).advance(slotBudget));
+        return snapshots.stream().allMatch(AccountTable.Snapshot::isComplete);
     }
 }

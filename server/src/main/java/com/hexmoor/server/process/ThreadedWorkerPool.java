@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadedWorkerPool implements WorkerPool {
     static final int MAX_WORKER_COUNT = 8;
 
-    /** Bridges the gap between the phases of one batch, where parking would cost a wakeup each. */
-    private static final long POLL_NANOS = 30_000;
+    /** Bridges the gaps between the passes of one slice, where parking would cost the caller 25 us for each wakeup. */
+    private static final long POLL_NANOS = 250_000;
+
+    /** After this time, a polling thread lets any other runnable thread have its core. */
+    private static final long SPIN_NANOS = 10_000;
 
     private final Thread[] threads;
     private volatile @Nullable Job currentJob;
@@ -51,9 +54,7 @@ public final class ThreadedWorkerPool implements WorkerPool {
         }
         var job = new Job(taskCount, task);
         currentJob = job;
-        for (int index = 0; index < Math.min(threads.length, taskCount - 1); index++) {
-            LockSupport.unpark(threads[index]);
-        }
+        wakeChildren(0);
         job.runTasks(0, getWorkerCount());
         waitUntil(() -> job.remainingCount.get() == 0);
         switch (job.failure.get()) {
@@ -63,21 +64,33 @@ public final class ThreadedWorkerPool implements WorkerPool {
         }
     }
 
+    /** A wakeup delays the thread that causes it, so the caller causes one, and each other worker two at most. */
+    private void wakeChildren(int worker) {
+        for (int child = Math.max(1, 2 * worker); child <= Math.min(2 * worker + 1, threads.length); child++) {
+            LockSupport.unpark(threads[child - 1]);
+        }
+    }
+
     private void serveJobs(int worker) {
         while (true) {
             Job job = currentJob;
             if (job != null) {
+                wakeChildren(worker);
                 job.runTasks(worker, getWorkerCount());
             }
             waitUntil(() -> !Objects.equals(currentJob, job));
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private static void waitUntil(BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - startNanos < POLL_NANOS) {
+            long elapsedNanos = System.nanoTime() - startNanos;
+            if (elapsedNanos < SPIN_NANOS) {
                 Thread.onSpinWait();
+            } else if (elapsedNanos < POLL_NANOS) {
+                Thread.yield();
             } else {
                 LockSupport.park();
             }

@@ -7,7 +7,9 @@ import static com.hexmoor.server.storage.AccountSegment.LINE_LONGS;
 import static com.hexmoor.server.storage.AccountSegment.METADATA;
 import static com.hexmoor.server.storage.AccountSegment.RECORD_LONGS;
 
+import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -93,6 +95,16 @@ public final class AccountTable {
         for (int item = start; item < limit; item++) {
             slots[item] = probeFrom(slots[item], numbers[item]);
         }
+    }
+
+    /** Loads the records of the slots in [start, limit), which may be -1. The caller must consume the result. */
+    public long loadAll(long[] slots, int start, int limit) {
+        long sum = 0;
+        for (int item = start; item < limit; item++) {
+            long slot = Math.max(slots[item], 0);
+            sum += getBalance(slot) + getTag(slot);
+        }
+        return sum;
     }
 
     /** Adds an account that must not exist, and returns its slot handle. */
@@ -217,7 +229,7 @@ public final class AccountTable {
     }
 
     /** A scan of the accounts as they were at its start. */
-    public final class Snapshot {
+    public final class Snapshot extends Padded {
         private final long firstVisitedEpoch;
         private final long startEpoch;
         private final AccountVisitor visitor;
@@ -258,12 +270,14 @@ public final class AccountTable {
             activeSnapshots.remove(this);
         }
 
-        private boolean isComplete() {
+        public boolean isComplete() {
             return nextPrefix == 1 << MAX_DEPTH;
         }
 
         // Groups are taken in bit-reversed order: slot order would cluster in a table that loads the output.
         private void scanRecords(long[] records) {
+            // The hardware prefetches only a sequential pass.
+            paddedHash[PREFETCH_INDEX] = CacheLines.load(records, 0, records.length);
             int shift = Integer.numberOfLeadingZeros(records.length / SCAN_GROUP_LONGS | 1);
             for (int group = 0; group <= -1 >>> shift; group++) {
                 int start = (Integer.reverse(group) >>> shift) * SCAN_GROUP_LONGS;

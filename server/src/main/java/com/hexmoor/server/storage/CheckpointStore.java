@@ -6,6 +6,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -198,7 +199,7 @@ public final class CheckpointStore {
         }
     }
 
-    private static final class AccountEncoder implements AccountVisitor {
+    private static final class AccountEncoder extends Padded implements AccountVisitor {
         private static final int MAX_ACCOUNT_BYTES = 64;
 
         private final int blockBytes;

@@ -41,6 +41,9 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     private long decidedCount;
     private long committedCount;
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     private GraphBenchmark(int accountCount, long balance) {
         tags = new int[accountCount];
         balances = new long[accountCount];
@@ -77,7 +80,12 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     @Override
     public void findSlots(long[] accounts, long[] slots, int count) {
-        System.arraycopy(accounts, 0, slots, 0, count);
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            slots[item] = accounts[item];
+            sum += loadAccount((int) accounts[item]);
+        }
+        prefetchSum += sum;
     }
 
     @Override
@@ -130,6 +138,11 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     }
 
     private void addTransfers(int[] payers, long[] amounts, int start, int limit) {
+        long sum = 0;
+        for (int index = start; index < limit; index++) {
+            sum += loadAccount(payers[index]) + loadAccount(payers[index] ^ 1);
+        }
+        prefetchSum += sum;
         for (int index = start; index < limit; index++) {
             addTransfer(payers[index], payers[index] ^ 1, amounts[index]);
         }
@@ -149,6 +162,11 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
             }
         }
         graph.drain();
+    }
+
+    /** A replica also loads the accounts of a group before it uses them. */
+    private long loadAccount(int account) {
+        return tags[account] + balances[account];
     }
 
     private int getOrCreateTag(int account) {

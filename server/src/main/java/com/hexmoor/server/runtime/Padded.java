@@ -1,4 +1,4 @@
-package com.hexmoor.server.graph;
+package com.hexmoor.server.runtime;
 
 /**
  * Puts a cache line before a subclass's fields. The collector moves the workers' objects of one class next to each
