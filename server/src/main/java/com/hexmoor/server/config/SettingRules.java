@@ -40,6 +40,7 @@ final class SettingRules {
         addRange("gateway_chunk_bytes", 1, 256 << 10);
         addRange("gateway_outage_hold_millis", 0, MAX_INT);
         addRange("gateway_outcome_fetch_millis", 1, MAX_INT);
+        addRange("gateway_token_lease_millis", 2000, MAX_INT);
         addRange("gateway_read_hedge_millis", 1, MAX_INT);
         addRange("gateway_target_delay_millis", 1, MAX_INT);
         addRange("gateway_overload_grace_millis", 0, MAX_INT);

@@ -34,6 +34,7 @@ public final class GatewayNode implements Node {
     private final ClientOutput output;
     private final OutcomeTracker tracker;
     private final SubmissionHandler submissions;
+    private final TokenLease tokenLease;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final QueryService queryService;
@@ -52,7 +53,8 @@ public final class GatewayNode implements Node {
         output = new ClientOutput(runtime, settings, timers);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
         submissions = new SubmissionHandler(runtime, settings, sequencer, admission, tracker, output);
-        positions = new ReadPositions(sequencer, relayViews, tracker);
+        tokenLease = new TokenLease(runtime, settings, sequencer);
+        positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers);
         queryService = new QueryService(runtime, relayViews::getMergedHealth);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
@@ -94,6 +96,7 @@ public final class GatewayNode implements Node {
     @Override
     public long doWork(long nowNanos) {
         timers.runExpired(nowNanos);
+        tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
         admission.doWork(nowNanos);
         long deadlineNanos = submissions.doWork(nowNanos);
         refuseHeldOperations();

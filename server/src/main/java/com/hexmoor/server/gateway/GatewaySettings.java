@@ -10,6 +10,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
  *
  * @param tickNanos the interval at which chunks, result frames and balance reads are sent under load
  * @param outageHoldNanos how long operations are held while no leader takes chunks, or no relay reports
+ * @param tokenLeaseNanos how long reads rely on a token table that no sequencer confirms
  * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
  * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
  * @param targetDelayMillis the queueing delay that load shedding holds
@@ -27,6 +28,7 @@ record GatewaySettings(
         long tickNanos,
         int maxChunkBytes,
         long outageHoldNanos,
+        long tokenLeaseNanos,
         long outcomeFetchNanos,
         long readHedgeNanos,
         int targetDelayMillis,
@@ -52,6 +54,7 @@ record GatewaySettings(
                 settings.getLong("gateway_tick_micros", Math.max(1000, 300 * gatewayCount)) * 1000,
                 Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
                 settings.getLong("gateway_outage_hold_millis", 2000) * NANOS_PER_MILLI,
+                settings.getLong("gateway_token_lease_millis", 60_000) * NANOS_PER_MILLI,
                 settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,
                 settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
                 settings.getInt("gateway_target_delay_millis", 50),

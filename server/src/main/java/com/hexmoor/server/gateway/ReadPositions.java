@@ -3,15 +3,18 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.sequencer.SequencerClient;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
-/** Turns the position that a request names into a committed one. */
+/** Turns the position that a request names into a committed one, provided that its token is known to be valid. */
 final class ReadPositions {
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
     private final OutcomeTracker tracker;
+    private final TokenLease lease;
 
-    ReadPositions(SequencerClient sequencer, RelayViews relayViews, OutcomeTracker tracker) {
+    ReadPositions(SequencerClient sequencer, RelayViews relayViews, OutcomeTracker tracker, TokenLease lease) {
+        this.lease = lease;
         this.sequencer = sequencer;
         this.relayViews = relayViews;
         this.tracker = tracker;
@@ -26,11 +29,11 @@ final class ReadPositions {
 
     /**
      * Passes onPosition the leader's confirmed commit position for {@link Request#LATEST}, or else requestedPosition
-     * once it is known to be committed. Otherwise it fails call.
+     * once it is known to be committed. Otherwise it fails call. Without a token lease every call needs the
+     * leader, whose token table precedes its answer.
      */
     void resolvePosition(PendingCall call, long requestedPosition, LongConsumer onPosition) {
-        boolean isLatest = requestedPosition == Request.LATEST;
-        if (!isLatest && requestedPosition <= getKnownPosition()) {
+        if (isServedLocally(requestedPosition)) {
             onPosition.accept(requestedPosition);
             return;
         }
@@ -38,16 +41,32 @@ final class ReadPositions {
             if (call.isAnswered()) {
                 return;
             }
-            if (!isLatest && requestedPosition <= getKnownPosition()) {
-                onPosition.accept(requestedPosition);
-            } else if (confirmedPosition == SequencerClient.NO_POSITION) {
-                call.sendFailure(ErrorCode.SEQUENCER_UNAVAILABLE, "no sequencer leader confirms the read position");
-            } else if (isLatest) {
+            if (Objects.requireNonNull(sequencer.getTokenTable())
+                            .findValidToken(call.getToken().hash())
+                    == null) {
+                call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            } else if (confirmedPosition == SequencerClient.NO_POSITION && !isServedLocally(requestedPosition)) {
+                call.sendFailure(
+                        ErrorCode.SEQUENCER_UNAVAILABLE,
+                        isKnown(requestedPosition)
+                                ? "no sequencer confirms that the token is still valid"
+                                : "no sequencer leader confirms the read position");
+            } else if (requestedPosition == Request.LATEST) {
                 onPosition.accept(confirmedPosition);
+            } else if (isKnown(requestedPosition)) {
+                onPosition.accept(requestedPosition);
             } else {
                 String message = "position=" + requestedPosition + " is past the log's end at " + confirmedPosition;
                 call.sendFailure(ErrorCode.INVALID_REQUEST, message);
             }
         });
+    }
+
+    private boolean isKnown(long requestedPosition) {
+        return requestedPosition != Request.LATEST && requestedPosition <= getKnownPosition();
+    }
+
+    private boolean isServedLocally(long requestedPosition) {
+        return isKnown(requestedPosition) && lease.isValid();
     }
 }

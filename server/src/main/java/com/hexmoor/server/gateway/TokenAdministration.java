@@ -87,13 +87,7 @@ final class TokenAdministration {
      * timeout, and a caller whose revocation this gateway had missed cannot create itself a new token.
      */
     private void runWithCurrentTable(PendingCall call, Consumer<TokenTable> action) {
-        positions.resolvePosition(call, Request.LATEST, position -> {
-            TokenTable table = Objects.requireNonNull(sequencer.getTokenTable());
-            if (table.findValidToken(call.getToken().hash()) == null) {
-                call.sendFailure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
-            } else {
-                action.accept(table);
-            }
-        });
+        positions.resolvePosition(
+                call, Request.LATEST, _ -> action.accept(Objects.requireNonNull(sequencer.getTokenTable())));
     }
 }

@@ -35,6 +35,15 @@ final class GatewayProtocol {
     /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id. */
     static final int TOKEN_COMMAND_DONE = 28;
 
+    /** Gateway to every sequencer: long gateway time, varint version of its token table. */
+    static final int CHECK_TOKENS = 29;
+
+    /**
+     * The answer of a sequencer that has everything a leader with a quorum has committed: that long, varint version
+     * of its token table, and the table if it is newer than the gateway's.
+     */
+    static final int TOKEN_VERSION = 30;
+
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
 
     private GatewayProtocol() {}

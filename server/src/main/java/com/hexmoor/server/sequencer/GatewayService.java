@@ -73,6 +73,10 @@ final class GatewayService {
             gateways.computeIfAbsent(link, _ -> new Gateway(link, session)).sentTokens = null;
             return;
         }
+        if (type == GatewayProtocol.CHECK_TOKENS) {
+            answerTokenCheck(link, message.readLong(), message.readVarint());
+            return;
+        }
         Gateway gateway = gateways.get(link);
         if (gateway == null || proposer == null) {
             return;
@@ -139,6 +143,21 @@ final class GatewayService {
         } else if (isAdmitting) {
             currentProposer.offerChunk(submitted);
         }
+    }
+
+    private void answerTokenCheck(Link link, long checkNanos, long gatewayVersion) {
+        if (!raft.isCurrent()) {
+            return;
+        }
+        TokenTable tokens = committedState.getTokens();
+        out.clear()
+                .writeByte(GatewayProtocol.TOKEN_VERSION)
+                .writeLong(checkNanos)
+                .writeVarint(tokens.getVersion());
+        if (tokens.getVersion() > gatewayVersion) {
+            tokens.encode(out);
+        }
+        link.send(out);
     }
 
     private void sendLeaderState(Gateway gateway) {

@@ -52,6 +52,7 @@ public final class SequencerClient {
     private final List<NodeConfig> sequencers;
     private final @Nullable Link[] helloLinks;
     private final ChunkQueue chunks;
+    private final TokenCache tokens;
     private final ReadIndexRequests reads = new ReadIndexRequests();
     private final ByteWriter out = new ByteWriter();
 
@@ -60,7 +61,6 @@ public final class SequencerClient {
     private long admissionEpoch;
     private long lastLeaderMessageNanos;
     private long committedPosition;
-    private @Nullable TokenTable tokenTable;
 
     private final TreeMap<Long, PendingCommand> commands = new TreeMap<>();
     private long lastCommandId;
@@ -72,6 +72,7 @@ public final class SequencerClient {
         this.session = session;
         this.listener = listener;
         chunks = new ChunkQueue(session);
+        tokens = new TokenCache(listener::onTokenTableChanged);
         peerLinks = new PeerLinks(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         helloLinks = new Link[sequencers.size()];
@@ -101,7 +102,12 @@ public final class SequencerClient {
 
     /** Returns the newest token table, or null until a leader has sent one. */
     public @Nullable TokenTable getTokenTable() {
-        return tokenTable;
+        return tokens.getTable();
+    }
+
+    /** Returns the latest time at which a sequencer confirmed that {@link #getTokenTable()} lacks no revocation. */
+    public long getTokensConfirmedNanos() {
+        return tokens.getConfirmedNanos();
     }
 
     /** Queues a copy of operationCount records as the next chunk, and returns its sequence number. */
@@ -152,6 +158,10 @@ public final class SequencerClient {
 
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, int type, ByteReader message) {
+        if (type == GatewayProtocol.TOKEN_VERSION) {
+            tokens.onTokenVersion(message);
+            return;
+        }
         if (type == GatewayProtocol.LEADER_STATE) {
             onLeaderState(link, message);
         }
@@ -163,10 +173,7 @@ public final class SequencerClient {
             case GatewayProtocol.LEADER_STATE -> {}
             case GatewayProtocol.PLACEMENTS -> onPlacements(message);
             case GatewayProtocol.READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
-            case GatewayProtocol.TOKEN_TABLE -> {
-                tokenTable = TokenTable.decode(message);
-                listener.onTokenTableChanged(tokenTable);
-            }
+            case GatewayProtocol.TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
             case GatewayProtocol.TOKEN_COMMAND_DONE -> onCommandDone(message.readVarint());
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
@@ -175,6 +182,7 @@ public final class SequencerClient {
     /** Sends what is pending, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
         sendHellos();
+        tokens.sendChecksIfDue(helloLinks, out, nowNanos);
         reads.expireRequests(nowNanos);
         long deadlineNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
         Link link = leaderLink;
@@ -260,6 +268,7 @@ public final class SequencerClient {
 
     private void onCommandDone(long requestId) {
         PendingCommand pending = commands.remove(requestId);
+        TokenTable tokenTable = tokens.getTable();
         if (pending != null && tokenTable != null) {
             pending.onCommitted.accept(pending.command.findToken(tokenTable));
         }

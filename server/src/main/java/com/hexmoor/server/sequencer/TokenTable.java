@@ -24,8 +24,11 @@ public final class TokenTable {
     private final List<String> principalNames = new ArrayList<>(List.of("system", "admin"));
     private final Map<String, Token> tokensByHash = new HashMap<>();
 
+    private final long version;
+
     private TokenTable(List<Token> tokens) {
         this.tokens = List.copyOf(tokens);
+        version = tokens.size() + tokens.stream().filter(Token::revoked).count();
         for (Token token : tokens) {
             tokensByHash.put(token.hash(), token);
             if (token.principalNumber() == principalNames.size()) {
@@ -59,6 +62,11 @@ public final class TokenTable {
     /** Returns the number of the principal with name, or {@link #UNKNOWN_PRINCIPAL}. */
     public long findPrincipalNumber(String name) {
         return principalNames.indexOf(name);
+    }
+
+    /** Returns the number of creations and revocations that the table reflects. */
+    long getVersion() {
+        return version;
     }
 
     @Nullable
