@@ -26,10 +26,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final Refusal NO_ANSWER = new Refusal(ResultCode.TIMEOUT, "no answer before the deadline");
-    private static final Refusal HELD =
-            new Refusal(ResultCode.SEQUENCER_UNAVAILABLE, "the deadline passed behind calls that wait for a sequencer");
+    private static final Refusal HELD = new Refusal(
+            ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
     private static final Refusal CLOSED = new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "the client is closed");
 
     private final GatewayConnector connector;
@@ -37,6 +37,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private final LongSupplier clock;
     private final boolean retryRefusals;
     private final RetrySchedule connectSchedule;
+    private final RetryRounds rounds = new RetryRounds();
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
     /** In submission order, which is the order of resending. */
     private final Map<Long, PendingBatch> batches = new LinkedHashMap<>();
@@ -56,9 +57,6 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private long cachedBatchId;
     private @Nullable PendingBatch cachedBatch;
 
-    // After sequencer_unavailable, new operations wait behind the refused ones, which keeps the order.
-    private boolean isHolding;
-    private long holdEndNanos;
     private boolean isSequencerUnreachable;
 
     ClientSession(
@@ -96,10 +94,12 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         nowNanos = clock.getAsLong();
         if (batches.isEmpty()) {
             progressNanos = nowNanos;
-            isHolding = false;
+            // Fences can outlive the operations that they were for.
+            startRound(true);
+            rounds.resetBackoff();
         }
         batches.put(++lastId, batch);
-        if (connector.isConnected() && !isHolding) {
+        if (connector.isConnected() && !rounds.isAwaitingGateway()) {
             batch.sendUnsent(lastId, nowNanos, new ByteWriter(), connector::send);
         }
     }
@@ -128,11 +128,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         nowNanos = clock.getAsLong();
         expireCalls();
         if (hasPendingCalls()) {
-            boolean endsHold = isHolding && nowNanos - holdEndNanos >= 0;
-            isHolding &= !endsHold;
+
             disconnectIfStalled();
             connector.onTick();
-            sendWaitingCalls(endsHold);
+            startRound(false);
+            sendWaitingRequests();
         }
         flush();
     }
@@ -148,18 +148,19 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         nowNanos = clock.getAsLong();
         connectedNanos = nowNanos;
         progressNanos = nowNanos;
-        isHolding = false;
         isSequencerUnreachable = false;
         if (welcome.ledgers().size() > ledgers.getCodes().size()) {
             ledgers = new LedgerCodes(welcome.ledgers());
         }
-        sendWaitingCalls(true);
+        sendWaitingOperations();
+        sendWaitingRequests();
         flush();
         firstConnection.complete(null);
     }
 
     @Override
     public void onDisconnected() {
+        rounds.finishRound();
         batches.values().forEach(PendingBatch::abandonAttempt);
         for (var entry : List.copyOf(requests.entrySet())) {
             PendingRequest request = entry.getValue();
@@ -190,6 +191,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             ResultFrame.decode(body, this);
         } else if (type == FrameType.REPLY) {
             handleReply(ReplyFrame.decode(body));
+        } else if (type == FrameType.RESUMED) {
+            rounds.finishRound();
+            disconnectIfStalled();
+            sendWaitingOperations();
         }
         flush();
     }
@@ -201,6 +206,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (batch != null && index >= 0) {
             recordProgress(position);
             isSequencerUnreachable = false;
+            if (batch.wasRefused(index)) {
+                rounds.resetBackoff();
+            }
             batch.completeWithOutcome(index, outcome, position, timeMillis);
             settleBatch(cachedBatchId, batch);
         }
@@ -210,13 +218,14 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     public void onError(long operationNumber, ErrorCode code, String message) {
         PendingBatch batch = findBatch(operationNumber);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
+        boolean isRetried = false;
         if (batch != null && index >= 0) {
-            boolean isRetried = batch.handleRefusal(index, recordRefusal(code, message), retryRefusals, nowNanos);
-            if (isRetried && retryRefusals && code == ErrorCode.SEQUENCER_UNAVAILABLE && !isHolding) {
-                isHolding = true;
-                holdEndNanos = nowNanos + HOLD_NANOS;
-            }
+            isRetried = batch.handleRefusal(index, recordRefusal(code, message), retryRefusals, nowNanos);
             settleBatch(cachedBatchId, batch);
+        }
+        // The gateway has set a fence even if this operation is not retried.
+        if (isRetried || (retryRefusals && code.isRetryable() && code != ErrorCode.TIMEOUT)) {
+            rounds.scheduleRound(nowNanos);
         }
     }
 
@@ -259,9 +268,12 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         return latestRefusal;
     }
 
-    /** A gateway that is cut off from the cluster still answers pings, so liveness alone does not detect it. */
+    /**
+     * A gateway that is cut off from the cluster still answers pings, so liveness alone does not detect it. A pending
+     * round is awaited, so that its operations are known to be refused and not left unknown.
+     */
     private void disconnectIfStalled() {
-        if (!connector.hasAlternative() || isHolding) {
+        if (!connector.hasAlternative() || !rounds.isIdle()) {
             return;
         }
         if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
@@ -271,22 +283,27 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
     }
 
-    /** Sends in submission order. Ignoring the backoffs makes sure that no operation passes an earlier one. */
-    private void sendWaitingCalls(boolean ignoresBackoff) {
-        if (!connector.isConnected()) {
-            return;
+    private void startRound(boolean ignoresBackoff) {
+        if (rounds.startRound(nowNanos, ignoresBackoff)) {
+            connector.send(new ByteWriter(1).writeByte(FrameType.RESUME));
         }
-        ByteWriter frame = new ByteWriter();
-        batches.forEach((id, batch) -> {
-            if (!isHolding && batch.hasUnsent() && (ignoresBackoff || batch.schedule.isDue(nowNanos))) {
-                batch.sendUnsent(id, nowNanos, frame, connector::send);
-            }
-        });
-        requests.forEach((id, request) -> {
-            if (!request.isInFlight && request.schedule.isDue(nowNanos)) {
-                sendRequest(id, request);
-            }
-        });
+    }
+
+    private void sendWaitingOperations() {
+        if (connector.isConnected()) {
+            ByteWriter frame = new ByteWriter();
+            batches.forEach((id, batch) -> batch.sendUnsent(id, nowNanos, frame, connector::send));
+        }
+    }
+
+    private void sendWaitingRequests() {
+        if (connector.isConnected()) {
+            requests.forEach((id, request) -> {
+                if (!request.isInFlight && request.schedule.isDue(nowNanos)) {
+                    sendRequest(id, request);
+                }
+            });
+        }
     }
 
     private void sendRequest(long id, PendingRequest request) {

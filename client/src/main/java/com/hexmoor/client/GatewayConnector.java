@@ -31,6 +31,7 @@ final class GatewayConnector {
 
     private final GatewayTransport transport;
     private final String token;
+    private final boolean fencesRefusals;
     private final Handler handler;
     private final int gatewayCount;
     private final int failoverTicks;
@@ -60,6 +61,7 @@ final class GatewayConnector {
             GatewayTransport transport, String token, ClientOptions options, int firstGateway, Handler handler) {
         this.transport = transport;
         this.token = token;
+        fencesRefusals = options.retryRefusals();
         this.handler = handler;
         gatewayCount = transport.getGatewayNames().size();
         nextGateway = Math.floorMod(firstGateway, gatewayCount);
@@ -192,7 +194,7 @@ final class GatewayConnector {
             this.gateway = gateway;
             connection = transport.connect(gateway, this);
             ByteWriter hello = new ByteWriter();
-            new Hello(token).encode(hello);
+            new Hello(Hello.VERSION, token, fencesRefusals).encode(hello);
             connection.send(hello);
             connection.flush();
         }

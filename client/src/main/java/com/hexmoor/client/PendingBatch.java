@@ -63,6 +63,10 @@ final class PendingBatch {
         return remainingCount > inFlightCount;
     }
 
+    boolean wasRefused(int index) {
+        return refusals != null && refusals[index] != null;
+    }
+
     boolean hasInFlight() {
         return inFlightCount > 0;
     }
@@ -132,7 +136,7 @@ final class PendingBatch {
             states[index] &= ~MAYBE_SEQUENCED;
         }
         boolean needsRetry = retryRefusals || (states[index] & MAYBE_SEQUENCED) != 0;
-        if (!code.isRetryable() || !needsRetry || !schedule.scheduleRetry(nowNanos)) {
+        if (!code.isRetryable() || !needsRetry || !schedule.allowsRetryAt(nowNanos + Backoff.FIRST_DELAY_NANOS)) {
             completeWithRefusal(index, refusal);
             return false;
         }

@@ -3,30 +3,29 @@ package com.hexmoor.client;
 import com.hexmoor.protocol.frame.FrameLimits;
 import java.util.concurrent.TimeUnit;
 
-/** The deadline of one call, and the exponential backoff of its retries. */
+/** The deadline of one call, and the backoff of its retries if it is a request. Operations share {@link RetryRounds}. */
 final class RetrySchedule {
-    private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
     /** The gateway enforces the same deadline and knows more about the cause, so its answer is awaited this long. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final long deadlineNanos;
+    private final Backoff backoff = new Backoff();
     private long retryNanos;
-    private long backoffNanos = FIRST_BACKOFF_NANOS;
 
     RetrySchedule(long nowNanos, long timeoutNanos) {
         deadlineNanos = nowNanos + timeoutNanos;
         retryNanos = nowNanos;
     }
 
-    /** Delays the next attempt unless it is already delayed, and returns false if it would miss the deadline. */
+    /** Delays the next attempt, and returns false if it would miss the deadline. */
     boolean scheduleRetry(long nowNanos) {
-        if (retryNanos - nowNanos <= 0) {
-            retryNanos = nowNanos + backoffNanos;
-            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-        }
-        return retryNanos - deadlineNanos < 0;
+        retryNanos = nowNanos + backoff.takeDelayNanos();
+        return allowsRetryAt(retryNanos);
+    }
+
+    boolean allowsRetryAt(long attemptNanos) {
+        return attemptNanos - deadlineNanos < 0;
     }
 
     boolean isDue(long nowNanos) {

@@ -122,14 +122,34 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
-    void holdsNewOperationsBehindThoseRefusedForLackOfSequencer() {
+    void retriesInSubmissionOrderOnceEveryRefusalHasArrived() {
         FakeGateways.Link link = connect(1, true);
         submit(1);
-        link.sendError(1, ErrorCode.SEQUENCER_UNAVAILABLE);
+        link.sendError(1, ErrorCode.OVERLOADED);
         submit(2);
-        advanceTime(100, true);
+        advanceTime(50, false);
+        submit(3);
+        assertThat(link.receivedIds).containsExactly(1L, 2L);
 
-        assertThat(link.receivedIds).containsExactly(1L, 1L, 2L);
+        link.sendError(2, ErrorCode.OVERLOADED);
+        link.answerControlFrames();
+
+        assertThat(link.receivedIds).containsExactly(1L, 2L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void clearsFenceOfExpiredOperationBeforeTheNextOne() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1);
+        advanceTime(TIMEOUT_MILLIS, true);
+        link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        assertThat(results).containsExactly(entry(1L, ResultCode.LEDGER_UNAVAILABLE));
+
+        submit(2);
+
+        assertThat(link.isResumePending).isTrue();
+        link.answerControlFrames();
+        assertThat(link.receivedIds).containsExactly(1L, 2L);
     }
 
     @Test
@@ -261,7 +281,7 @@ class ClientSessionTest implements ResultListener {
             nowNanos += TimeUnit.MILLISECONDS.toNanos(GatewayConnector.TICK_MILLIS);
             session.onTick();
             if (answersPings) {
-                gateways.getLastLink().answerPings();
+                gateways.getLastLink().answerControlFrames();
             }
         }
     }

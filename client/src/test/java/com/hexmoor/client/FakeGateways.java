@@ -53,6 +53,7 @@ final class FakeGateways implements GatewayTransport {
         final List<Long> receivedIds = new ArrayList<>();
         final List<RequestFrame> requests = new ArrayList<>();
         int unansweredPingCount;
+        boolean isResumePending;
         boolean isClosed;
         private final Map<Long, Long> numbersById = new HashMap<>();
 
@@ -68,6 +69,7 @@ final class FakeGateways implements GatewayTransport {
                 case FrameType.SUBMIT -> receiveOperations(in);
                 case FrameType.REQUEST -> requests.add(RequestFrame.decode(in));
                 case FrameType.PING -> unansweredPingCount++;
+                case FrameType.RESUME -> isResumePending = true;
                 default -> {}
             }
         }
@@ -89,7 +91,11 @@ final class FakeGateways implements GatewayTransport {
             sendFrame(out -> new Reply.Failure(code, "goodbye").encodeBody(out.writeByte(FrameType.GOODBYE)));
         }
 
-        void answerPings() {
+        void answerControlFrames() {
+            if (isResumePending) {
+                isResumePending = false;
+                sendFrame(out -> out.writeByte(FrameType.RESUMED));
+            }
             for (; unansweredPingCount > 0; unansweredPingCount--) {
                 sendFrame(out -> out.writeByte(FrameType.PONG));
             }

@@ -31,5 +31,13 @@ public final class FrameType {
 
     public static final int PONG = 9;
 
+    /**
+     * Client to gateway, with no body: clears the fences of a connection whose {@link Hello} has fencesRefusals. The
+     * gateway sends every earlier refusal and then RESUMED, and the client sends no operation in between.
+     */
+    public static final int RESUME = 10;
+
+    public static final int RESUMED = 11;
+
     private FrameType() {}
 }

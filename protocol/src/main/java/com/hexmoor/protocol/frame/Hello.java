@@ -3,22 +3,29 @@ package com.hexmoor.protocol.frame;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 
-/** Authenticates a connection. The version comes first in every version of the protocol. */
-public record Hello(int version, String token) {
+/**
+ * Authenticates a connection. The version comes first in every version of the protocol.
+ *
+ * @param fencesRefusals whether a retryable refusal also refuses the later operations that could overtake its retry,
+ *     until {@link FrameType#RESUME}
+ */
+public record Hello(int version, String token, boolean fencesRefusals) {
     public static final int VERSION = 1;
 
     public Hello(String token) {
-        this(VERSION, token);
+        this(VERSION, token, false);
     }
 
     public void encode(ByteWriter out) {
-        out.writeByte(FrameType.HELLO).writeVarint(version).writeString(token);
+        out.writeByte(FrameType.HELLO).writeVarint(version).writeString(token).writeBoolean(fencesRefusals);
     }
 
     /** Decodes the frame after its type byte. The token of another version is empty. */
     public static Hello decode(ByteReader in) {
         int version = in.readVarintAsInt();
-        return new Hello(version, version == VERSION ? in.readString() : "");
+        return version == VERSION
+                ? new Hello(version, in.readString(), in.readBoolean())
+                : new Hello(version, "", false);
     }
 
     @Override

@@ -33,6 +33,10 @@ final class ClientConnection {
 
     int operationsInFlight;
 
+    /** Null unless the client has asked for fences. */
+    @Nullable
+    RefusalFences fences;
+
     /** Set when the token is revoked; no later frame is handled. */
     boolean isRevoked;
 

@@ -116,8 +116,16 @@ final class ClientConnections {
             case FrameType.SUBMIT -> submissionHandler.onFrame(connection, frame);
             case FrameType.REQUEST -> requestHandler.onFrame(connection, frame);
             case FrameType.PING -> output.sendPong(connection);
+            case FrameType.RESUME -> resumeSubmissions(connection);
             default -> throw new MalformedDataException("unexpected type=" + type);
         }
+    }
+
+    private void resumeSubmissions(ClientConnection connection) {
+        if (connection.fences != null) {
+            connection.fences.clearFences();
+        }
+        output.sendResumed(connection);
     }
 
     private void startAuthentication(ClientConnection connection, ByteReader frame) {
@@ -131,6 +139,7 @@ final class ClientConnections {
             output.endConnection(connection, ErrorCode.UNSUPPORTED_VERSION, message);
             return;
         }
+        connection.fences = hello.fencesRefusals() ? new RefusalFences() : null;
         String hash = TokenSecrets.hashSecret(hello.token());
         if (!acceptToken(connection, hash)) {
             // The token may have just been created elsewhere. The leader's table precedes its answer to this request.

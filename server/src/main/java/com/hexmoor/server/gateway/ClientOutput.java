@@ -81,6 +81,12 @@ final class ClientOutput {
         sendFrame(connection, out.clear().writeByte(FrameType.PONG));
     }
 
+    /** Sends the pending results, which include every refusal so far, and then RESUMED. */
+    void sendResumed(ClientConnection connection) {
+        flushResults(connection);
+        sendFrame(connection, out.clear().writeByte(FrameType.RESUMED));
+    }
+
     /** Sends the pending results and then GOODBYE, and closes the link after a delay. */
     void endConnection(ClientConnection connection, ErrorCode code, String message) {
         if (connection.state == ClientConnection.State.ENDED) {

@@ -127,9 +127,15 @@ final class OutcomeTracker {
         Map<Long, TrackedChunk> unsentChunks = unplacedChunks.tailMap(lastSentSequenceNumber, false);
         for (TrackedChunk chunk : unsentChunks.values()) {
             for (int index = 0; index < chunk.getEntryCount(); index++) {
-                if (chunk.getSubmission(index) != null) {
-                    failEntry(chunk, index, refusal);
+                Submission submission = chunk.getSubmission(index);
+                if (submission == null) {
+                    continue;
                 }
+                RefusalFences fences = submission.connection().fences;
+                if (fences != null) {
+                    fences.fenceAllLedgers(refusal);
+                }
+                failEntry(chunk, index, refusal);
             }
         }
         unsentChunks.clear();

@@ -23,7 +23,7 @@ final class SubmissionHandler {
     private final SequencerClient sequencer;
     private final OperationValidator validator;
     private final AccessPolicy policy;
-    private final AdmissionControl admission;
+    private final OrderedAdmission admission;
     private final OutcomeTracker tracker;
     private final ClientOutput output;
     private final Tick tick;
@@ -38,7 +38,7 @@ final class SubmissionHandler {
             NodeRuntime runtime,
             GatewaySettings settings,
             SequencerClient sequencer,
-            AdmissionControl admission,
+            OrderedAdmission admission,
             OutcomeTracker tracker,
             ClientOutput output) {
         this.runtime = runtime;
@@ -74,6 +74,15 @@ final class SubmissionHandler {
 
     long doWork(long nowNanos) {
         return tick.flushIfDue(!records.isEmpty(), nowNanos);
+    }
+
+    /** Refuses every admitted operation that no leader has been sent, so that none of them overtakes another. */
+    void refuseUnsentOperations(Reply.Failure refusal) {
+        if (!records.isEmpty()) {
+            appendChunk();
+        }
+        sequencer.discardUnsentChunks();
+        tracker.refuseUnsentChunks(sequencer.getLastSentSequenceNumber(), refusal);
     }
 
     private void checkFraming(ByteReader frame, long firstNumber) {

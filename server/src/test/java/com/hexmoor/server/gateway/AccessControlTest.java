@@ -42,7 +42,7 @@ class AccessControlTest {
         FrameClient anonymous = fixture.openLink(0);
         anonymous.sendRequest(FrameClient.TIMEOUT_MILLIS, new Request.ListTokens());
         FrameClient newer = fixture.openLink(0);
-        newer.sendFrame(new Hello(Hello.VERSION + 1, GatewayFixture.ADMIN_SECRET)::encode);
+        newer.sendFrame(new Hello(Hello.VERSION + 1, GatewayFixture.ADMIN_SECRET, false)::encode);
 
         assertThat(anonymous.waitForGoodbye().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
         assertThat(newer.waitForGoodbye().code()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);

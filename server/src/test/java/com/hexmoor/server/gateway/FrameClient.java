@@ -42,6 +42,7 @@ final class FrameClient implements ResultFrame.Handler {
     Reply.Failure goodbye;
     int resultFrameCount;
     int pongCount;
+    int resumedCount;
 
     private final Scheduler scheduler;
     private final List<Long> sendNanos = new ArrayList<>();
@@ -152,6 +153,7 @@ final class FrameClient implements ResultFrame.Handler {
             case FrameType.WELCOME -> welcome = Welcome.decode(frame);
             case FrameType.GOODBYE -> goodbye = Reply.Failure.decodeBody(frame);
             case FrameType.PONG -> pongCount++;
+            case FrameType.RESUMED -> resumedCount++;
             case FrameType.RESULTS -> {
                 resultFrameCount++;
                 ResultFrame.decode(frame, this);
