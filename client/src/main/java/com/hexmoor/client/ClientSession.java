@@ -27,6 +27,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Enough for the read of one balance. */
+    private static final int REQUEST_FRAME_BYTES = 48;
+
     private static final Refusal NO_ANSWER = new Refusal(ResultCode.TIMEOUT, "no answer before the deadline");
     private static final Refusal HELD = new Refusal(
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
@@ -38,6 +41,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private final boolean retryRefusals;
     private final RetrySchedule connectSchedule;
     private final RetryRounds rounds = new RetryRounds();
+
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
     /** In submission order, which is the order of resending. */
     private final Map<Long, PendingBatch> batches = new LinkedHashMap<>();
@@ -100,7 +104,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
         batches.put(++lastId, batch);
         if (connector.isConnected() && !rounds.isAwaitingGateway()) {
-            batch.sendUnsent(lastId, nowNanos, new ByteWriter(), connector::send);
+            batch.sendUnsent(lastId, nowNanos, connector::send);
         }
     }
 
@@ -291,8 +295,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private void sendWaitingOperations() {
         if (connector.isConnected()) {
-            ByteWriter frame = new ByteWriter();
-            batches.forEach((id, batch) -> batch.sendUnsent(id, nowNanos, frame, connector::send));
+            batches.forEach((id, batch) -> batch.sendUnsent(id, nowNanos, connector::send));
         }
     }
 
@@ -307,7 +310,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     private void sendRequest(long id, PendingRequest request) {
-        ByteWriter frame = new ByteWriter();
+        ByteWriter frame = new ByteWriter(REQUEST_FRAME_BYTES);
         new RequestFrame(id, request.schedule.getRemainingMillis(nowNanos), request.request).encode(frame);
         request.isInFlight = true;
         connector.send(frame);

@@ -86,7 +86,7 @@ final class PendingBatch {
     }
 
     /** Sends the waiting operations in order: one frame for each run of consecutive numbers. */
-    void sendUnsent(long batchId, long nowNanos, ByteWriter frame, Consumer<ByteWriter> send) {
+    void sendUnsent(long batchId, long nowNanos, Consumer<ByteWriter> send) {
         int end = 0;
         while (hasUnsent()) {
             int start = end;
@@ -100,8 +100,8 @@ final class PendingBatch {
                 states[end] |= IN_FLIGHT;
             }
             inFlightCount += end - start;
-            SubmitFrame.writeHeader(
-                    frame.clear(), batchId << INDEX_BITS | firstIndex, schedule.getRemainingMillis(nowNanos));
+            var frame = new ByteWriter(SubmitFrame.MAX_HEADER_BYTES + operations.getByteCount(start, end));
+            SubmitFrame.writeHeader(frame, batchId << INDEX_BITS | firstIndex, schedule.getRemainingMillis(nowNanos));
             operations.writeItems(start, end, frame);
             send.accept(frame);
         }

@@ -108,16 +108,36 @@ final class TlsTransport implements GatewayTransport {
         return cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage();
     }
 
-    private record TlsConnection(Channel channel) implements Connection {
+    /** Collects the frames between two flushes in one buffer, because each write through the pipeline is costly. */
+    private static final class TlsConnection implements Connection {
+        private static final int INITIAL_BUFFER_BYTES = 2048;
+
+        private final Channel channel;
+        private @Nullable ByteBuf unflushedFrames;
+
+        TlsConnection(Channel channel) {
+            this.channel = channel;
+        }
+
         @Override
         public void send(ByteWriter frame) {
-            ByteBuf buffer = channel.alloc().buffer(Integer.BYTES + frame.getLength());
-            buffer.writeInt(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
-            channel.write(buffer);
+            if (unflushedFrames == null) {
+                unflushedFrames = channel.alloc().buffer(frame.getLength() + INITIAL_BUFFER_BYTES);
+            }
+            unflushedFrames.writeInt(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
+            if (unflushedFrames.readableBytes() >= PendingBatch.MAX_BYTES) {
+                flush();
+            }
         }
 
         @Override
         public void flush() {
+            if (unflushedFrames == null) {
+                return;
+            }
+            ByteBuf frames = unflushedFrames;
+            unflushedFrames = null;
+            channel.write(frames);
             // Flushing before the socket is connected would discard the first TLS record; channelActive flushes.
             if (channel.isActive()) {
                 channel.flush();
@@ -126,6 +146,10 @@ final class TlsTransport implements GatewayTransport {
 
         @Override
         public void close() {
+            if (unflushedFrames != null) {
+                unflushedFrames.release();
+                unflushedFrames = null;
+            }
             channel.close();
         }
     }

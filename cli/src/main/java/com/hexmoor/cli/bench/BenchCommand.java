@@ -2,6 +2,7 @@ package com.hexmoor.cli.bench;
 
 import com.hexmoor.cli.command.ClientCommand;
 import com.hexmoor.client.HexmoorClient;
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,8 @@ public final class BenchCommand extends ClientCommand {
     @Override
     protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
         options.checkValues();
+        // Netty's default records a stack trace for one buffer in 128.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         BenchRun run =
                 new BenchRun(options, client.withTimeout(Duration.ofMillis(BULK_TIMEOUT_MILLIS)), getDiagnostics());
         run.prepareRun();

@@ -18,6 +18,8 @@ import com.hexmoor.protocol.codec.OperationCodec;
 public final class SubmitFrame {
     public static final long MAX_OPERATION_NUMBER = 1L << 60;
 
+    public static final int MAX_HEADER_BYTES = 21;
+
     private SubmitFrame() {}
 
     public static void writeHeader(ByteWriter out, long firstOperationNumber, int timeoutMillis) {
