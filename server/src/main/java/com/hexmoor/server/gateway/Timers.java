@@ -1,41 +1,74 @@
 package com.hexmoor.server.gateway;
 
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One-shot timers that run on the node thread, in deadline order. */
+/**
+ * One-shot timers that run on the node thread, at most a millisecond late. Every read sets and cancels two, so those
+ * of one millisecond share a tree node.
+ */
 final class Timers {
     /** A scheduled action, by which it can be cancelled. */
-    record Timer(long deadlineNanos, long number, Runnable action) implements Comparable<Timer> {
-        @Override
-        public int compareTo(Timer other) {
-            int order = Long.compare(deadlineNanos, other.deadlineNanos);
-            return order != 0 ? order : Long.compare(number, other.number);
+    static final class Timer {
+        private final Bucket bucket;
+
+        /** Null once the timer has run or been cancelled. */
+        private @Nullable Runnable action;
+
+        private Timer(Bucket bucket, Runnable action) {
+            this.bucket = bucket;
+            this.action = action;
         }
     }
 
-    private final TreeSet<Timer> pending = new TreeSet<>();
-    private long lastNumber;
+    private static final class Bucket {
+        final long deadlineNanos;
+        final List<Timer> timers = new ArrayList<>();
+        int pendingCount;
+
+        Bucket(long deadlineNanos) {
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final TreeMap<Long, Bucket> buckets = new TreeMap<>();
 
     Timer scheduleAt(long deadlineNanos, Runnable action) {
-        var timer = new Timer(deadlineNanos, ++lastNumber, action);
-        pending.add(timer);
+        long roundedNanos =
+                Math.ceilDiv(deadlineNanos, GatewaySettings.NANOS_PER_MILLI) * GatewaySettings.NANOS_PER_MILLI;
+        Bucket bucket = buckets.computeIfAbsent(roundedNanos, Bucket::new);
+        var timer = new Timer(bucket, action);
+        bucket.timers.add(timer);
+        bucket.pendingCount++;
         return timer;
     }
 
     void cancelTimer(@Nullable Timer timer) {
-        if (timer != null) {
-            pending.remove(timer);
+        if (timer != null && timer.action != null) {
+            timer.action = null;
+            if (--timer.bucket.pendingCount == 0) {
+                buckets.remove(timer.bucket.deadlineNanos);
+            }
         }
     }
 
     void runExpired(long nowNanos) {
         while (getNextDeadline() <= nowNanos) {
-            pending.removeFirst().action.run();
+            // An action may add a timer to this bucket.
+            List<Timer> timers = buckets.firstEntry().getValue().timers;
+            for (int index = 0; index < timers.size(); index++) {
+                Runnable action = timers.get(index).action;
+                if (action != null) {
+                    cancelTimer(timers.get(index));
+                    action.run();
+                }
+            }
         }
     }
 
     long getNextDeadline() {
-        return pending.isEmpty() ? Long.MAX_VALUE : pending.first().deadlineNanos;
+        return buckets.isEmpty() ? Long.MAX_VALUE : buckets.firstKey();
     }
 }

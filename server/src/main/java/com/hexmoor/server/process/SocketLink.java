@@ -14,6 +14,9 @@ final class SocketLink extends ManagedLink {
     /** A sender may be waiting for a queue of this size to shrink, so a completed write then triggers doWork. */
     private static final long WAKEUP_QUEUED_BYTES = 64 << 10;
 
+    /** The small messages of an iteration share buffers of this size, from the second one on. */
+    private static final int SHARED_BUFFER_BYTES = 2048;
+
     private final LinkHandler handler;
     private final TrafficCounters counters;
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -40,9 +43,13 @@ final class SocketLink extends ManagedLink {
         if (frames.isEmpty()) {
             loop.scheduleFlush(this::flush);
         }
-        ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
-        frames.add(frame.writeInt(length).writeBytes(bytes, offset, length));
-        queuedBytes.addAndGet(frame.readableBytes());
+        int frameBytes = Integer.BYTES + length;
+        if (frames.isEmpty() || frames.getLast().writableBytes() < frameBytes) {
+            frames.add(ByteBufAllocator.DEFAULT.directBuffer(
+                    Math.max(frameBytes, frames.isEmpty() ? 0 : SHARED_BUFFER_BYTES)));
+        }
+        frames.getLast().writeInt(length).writeBytes(bytes, offset, length);
+        queuedBytes.addAndGet(frameBytes);
         counters.sentMessages.increment();
         counters.sentBytes.add(length);
     }
