@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.sequencer.Token;
@@ -31,6 +32,13 @@ final class ClientConnection {
     /** Results that wait for the next tick. */
     ResultFrame results = new ResultFrame();
 
+    /** Replies to balance reads that wait for the next tick, each a frame with its length. */
+    final ByteWriter replies = new ByteWriter(0);
+
+    // Used only by FlushScheduler.
+    boolean isFlushScheduled;
+    long flushScheduledNanos;
+
     int operationsInFlight;
 
     /** Null unless the client has asked for fences. */
@@ -51,6 +59,10 @@ final class ClientConnection {
 
     boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    boolean awaitsAnswers() {
+        return operationsInFlight > 0 || readPermits[ReadPermits.Kind.BALANCE_ITEMS.getIndex()] > 0;
     }
 
     void markAuthenticated(Token validToken) {

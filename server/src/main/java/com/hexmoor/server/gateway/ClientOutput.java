@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
@@ -8,7 +9,6 @@ import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.runtime.NodeRuntime;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +29,9 @@ final class ClientOutput {
     private final GatewaySettings settings;
     private final GatewayMetrics metrics;
     private final Timers timers;
-    private final Tick tick;
+    private final FlushScheduler flushes;
     private final ByteWriter out = new ByteWriter();
-    private final List<ClientConnection> connectionsWithResults = new ArrayList<>();
+    private final ByteReader pendingReplies = new ByteReader();
 
     /** The unread bytes of each connection that was above the threshold when last measured. */
     private final Map<ClientConnection, Long> backlogs = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ final class ClientOutput {
         this.settings = settings;
         this.timers = timers;
         metrics = new GatewayMetrics(runtime);
-        tick = new Tick(settings.tickNanos(), this::flushAllResults);
+        flushes = new FlushScheduler(settings.tickNanos(), this::flushOutput);
     }
 
     /** Sends an outcome at the next tick if dueNanos is 0, and otherwise at about dueNanos. */
@@ -71,10 +71,17 @@ final class ClientOutput {
         sendFrame(connection, out);
     }
 
+    /** Sends reply at once, except that a small one with balances shares the next write of results. */
     void sendReply(ClientConnection connection, long requestId, Reply reply) {
         metrics.countReply(reply);
         new ReplyFrame(requestId, reply).encode(out.clear());
-        sendFrame(connection, out);
+        if (reply instanceof Reply.Balances && connection.replies.getLength() + out.getLength() <= MAX_RETAINED_BYTES) {
+            connection.replies.writeVarint(out.getLength()).writeBytes(out);
+            flushes.scheduleFlush(connection);
+        } else {
+            flushReplies(connection);
+            sendFrame(connection, out);
+        }
     }
 
     void sendPong(ClientConnection connection) {
@@ -94,7 +101,7 @@ final class ClientOutput {
         }
         metrics.countDisconnect(code);
         delayedResults.sendResults(connection);
-        flushResults(connection);
+        flushOutput(connection);
         new Reply.Failure(code, message).encodeBody(out.clear().writeByte(FrameType.GOODBYE));
         sendFrame(connection, out);
         connection.state = ClientConnection.State.ENDED;
@@ -118,19 +125,27 @@ final class ClientOutput {
             nextBacklogCheckNanos = nowNanos + BACKLOG_CHECK_NANOS;
             measureBacklogs();
         }
-        return tick.flushIfDue(!connectionsWithResults.isEmpty(), nowNanos);
-    }
-
-    void flushAllResults() {
-        connectionsWithResults.forEach(this::flushResults);
-        connectionsWithResults.clear();
+        return flushes.doWork(nowNanos);
     }
 
     private ResultFrame prepareResults(ClientConnection connection) {
-        if (connection.results.isEmpty()) {
-            connectionsWithResults.add(connection);
-        }
+        flushes.scheduleFlush(connection);
         return connection.results;
+    }
+
+    private void flushOutput(ClientConnection connection) {
+        flushResults(connection);
+        flushReplies(connection);
+    }
+
+    private void flushReplies(ClientConnection connection) {
+        byte[] frames = connection.replies.getArray();
+        pendingReplies.wrap(frames, 0, connection.replies.getLength());
+        while (pendingReplies.hasRemaining()) {
+            int length = pendingReplies.readCount();
+            sendFrame(connection, frames, pendingReplies.skip(length), length);
+        }
+        connection.replies.clear();
     }
 
     private void flushResults(ClientConnection connection) {
@@ -147,6 +162,10 @@ final class ClientOutput {
     }
 
     private void sendFrame(ClientConnection connection, ByteWriter frame) {
+        sendFrame(connection, frame.getArray(), 0, frame.getLength());
+    }
+
+    private void sendFrame(ClientConnection connection, byte[] bytes, int offset, int length) {
         if (connection.state == ClientConnection.State.ENDED) {
             return;
         }
@@ -156,9 +175,9 @@ final class ClientOutput {
             closeSlowConnection(connection, unreadBytes);
             return;
         }
-        connection.link.send(frame);
-        if (unreadBytes + frame.getLength() > BACKLOG_THRESHOLD_BYTES) {
-            recordBacklog(connection, unreadBytes + frame.getLength());
+        connection.link.send(bytes, offset, length);
+        if (unreadBytes + length > BACKLOG_THRESHOLD_BYTES) {
+            recordBacklog(connection, unreadBytes + length);
             if (backlogBytes > settings.maxBufferedBytes()) {
                 closeLargestBacklogs();
             }

@@ -23,4 +23,8 @@ final class Tick {
         flush.run();
         return Long.MAX_VALUE;
     }
+
+    long getNextFlushNanos() {
+        return nextFlushNanos;
+    }
 }
