@@ -10,11 +10,15 @@ final class ReadIndexRequests {
     private static final long READ_TIMEOUT_NANOS = 2_000_000_000;
     private static final long READ_INTERVAL_NANOS = 1_000_000;
 
+    /** How long after a chunk a request waits for the next one, whose packet it then shares. It exceeds a tick. */
+    private static final long CHUNK_WAIT_NANOS = 3_000_000;
+
     private record PendingRead(long requestId, long startNanos, LongConsumer onPosition) {}
 
     private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
     private long lastReadId;
     private long lastReadSendNanos;
+    private long lastChunkNanos;
     private boolean isReadInFlight;
 
     void addRequest(LongConsumer onPosition, long nowNanos) {
@@ -32,18 +36,16 @@ final class ReadIndexRequests {
         isReadInFlight = false;
     }
 
-    /** Returns the time at which to call again. */
-    long sendRequest(Link link, ByteWriter out, long nowNanos) {
-        if (reads.isEmpty()) {
+    /** Returns the time at which to call again. hasSentChunk says whether link is written to at nowNanos anyway. */
+    long sendRequest(Link link, ByteWriter out, long nowNanos, boolean hasSentChunk) {
+        lastChunkNanos = hasSentChunk ? nowNanos : lastChunkNanos;
+        if (reads.isEmpty() || (isReadInFlight && reads.getLast().requestId <= lastReadId)) {
             return Long.MAX_VALUE;
         }
-        if (isReadInFlight) {
-            if (reads.getLast().requestId <= lastReadId) {
-                return Long.MAX_VALUE;
-            }
-            if (nowNanos - lastReadSendNanos < READ_INTERVAL_NANOS) {
-                return lastReadSendNanos + READ_INTERVAL_NANOS;
-            }
+        long dueNanos = Math.max(
+                lastChunkNanos + CHUNK_WAIT_NANOS, isReadInFlight ? lastReadSendNanos + READ_INTERVAL_NANOS : 0);
+        if (!hasSentChunk && nowNanos < dueNanos) {
+            return dueNanos;
         }
         isReadInFlight = true;
         lastReadSendNanos = nowNanos;

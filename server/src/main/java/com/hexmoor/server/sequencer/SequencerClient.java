@@ -189,11 +189,13 @@ public final class SequencerClient {
         if (link == null || !isLeaderKnown()) {
             return deadlineNanos;
         }
+        long sentSequenceNumber = chunks.getLastSentSequenceNumber();
         if (admissionEpoch != 0) {
             chunks.sendChunks(link, out);
         }
         sendCommands(link);
-        return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos));
+        boolean hasSentChunk = chunks.getLastSentSequenceNumber() > sentSequenceNumber;
+        return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos, hasSentChunk));
     }
 
     private void sendHello(Link link) {
