@@ -6,6 +6,8 @@
  * covers loss, delay and partitions. Terms, logs and votes are durable at once, since a node sends nothing before
  * its fsync. A restart may replace the disk with an older one; one node at a time may be in that condition.
  *
+ * A follower also commits by itself, from an append that may arrive after its sender has restarted or lost its disk.
+ *
  * Each of these switches removes a part of the restart rule, and must lose a committed entry:
  *   WITHOUT_RULE          a restarted node trusts its disk, as in plain Raft
  *   WITHOUT_CATCH_UP      it is trusted as soon as its term is confirmed
@@ -31,6 +33,10 @@ byte votes[3];         /* non-zero on a candidate */
 byte trustedVotes[3];
 byte storedBy[3];      /* on a leader: the trusted followers whose acknowledgement of its entry it still counts */
 
+/* One delayed append of entries that are durable on their leader. By symmetry, node 0 is the only target needed. */
+byte delayedEntries;
+byte delayedTerm;
+
 byte rolledBackNode = NONE;
 byte committed;        /* every entry that was ever committed */
 byte committedTerm;    /* the highest term in which that happened */
@@ -53,9 +59,17 @@ inline resign(node) {
     storedBy[node] = 0
 }
 
+inline dropDelayedAppend(condition) {
+    if
+    :: condition -> delayedEntries = 0; delayedTerm = 0
+    :: else
+    fi
+}
+
 inline adoptTerm(node, newTerm) {
     if
-    :: newTerm > term[node] -> term[node] = newTerm; hasVoted[node] = false; resign(node)
+    :: newTerm > term[node] -> term[node] = newTerm; hasVoted[node] = false; resign(node);
+        dropDelayedAppend(node == 0 && term[0] > delayedTerm)
     :: else
     fi
 }
@@ -65,8 +79,16 @@ inline grantTrust(node) {
     rolledBackNode = (rolledBackNode == node -> NONE : rolledBackNode)
 }
 
+inline commit(node) {
+    assert(term[node] < committedTerm || (committed & ~entries[node]) == 0);
+    assert(term[node] >= committedTerm || (entries[node] & ~committed) == 0);  /* a late commit adds nothing */
+    committed = committed | entries[node];
+    committedTerm = (term[node] > committedTerm -> term[node] : committedTerm)
+}
+
 inline restart(node) {
     resign(node);
+    dropDelayedAppend(node == 0);  /* its link closes */
 #ifndef WITHOUT_RULE
     isTrusted[node] = false;
     confirmedBy[node] = BIT(node);
@@ -141,12 +163,20 @@ proctype sequencer(byte self) {
         entries[self] = entries[self] | BIT(term[self]) }
 
     /* Commits, possibly long after the acknowledgement, whose sender may have restarted since. */
-    :: d_step { storedBy[self] != 0 ->
-        assert(term[self] < committedTerm || (committed & ~entries[self]) == 0);
-        assert(term[self] >= committedTerm || (entries[self] & ~committed) == 0);  /* a late commit adds nothing */
-        committed = committed | entries[self];
-        committedTerm = (term[self] > committedTerm -> term[self] : committedTerm);
-        storedBy[self] = 0 }
+    :: d_step { storedBy[self] != 0 -> commit(self); storedBy[self] = 0 }
+
+    :: d_step { isLeader[self] && self != 0 && term[0] <= term[self] ->
+        delayedEntries = entries[self];
+        delayedTerm = term[self] }
+
+    /* Commits as a follower. Its copy and the one that the leader had are a majority. */
+    :: d_step { self == 0 && delayedEntries != 0 && confirmedBy[self] == ALL ->
+        adoptTerm(self, delayedTerm);
+        resign(self);
+        entries[self] = delayedEntries;
+        grantTrust(self);
+        commit(self);
+        dropDelayedAppend(true) }
 
     :: d_step { restart(self) }
 
