@@ -54,7 +54,7 @@ public final class Decision {
     final int id;
     int firstEntryHandle;
 
-    /** Whether the operation's checks and their amounts are in the {@link OperationLog}. */
+    /** Whether some of the operation's passed checks, with their amounts, are in the {@link OperationLog}. */
     boolean hasLoggedChecks;
 
     private byte participantCount;

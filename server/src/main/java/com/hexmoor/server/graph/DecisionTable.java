@@ -73,7 +73,7 @@ final class DecisionTable {
         decision.setPackedParticipants(log.getPackedParticipants(index));
         decision.markPassed(log.getShape(index) & 0xFF);
         for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
-            decision.markPassed(log.checkRanks[check]);
+            decision.markPassed(log.getRank(check));
         }
         decision.hasLoggedChecks = true;
         return decision;

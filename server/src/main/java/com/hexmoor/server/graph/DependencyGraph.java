@@ -7,7 +7,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.WorkerPool;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
@@ -46,9 +45,6 @@ public final class DependencyGraph {
     private final IntArrayList readyIds = new IntArrayList();
     private final ByteReader readsReader = new ByteReader();
     private final Bounds rescanBounds = new Bounds();
-
-    /** By entry handle, the next entry of the same decision. Deciding thus reads no entry, which a worker may cache. */
-    private int[] nextHandles = new int[16];
 
     private long nextRescanNanos;
 
@@ -123,10 +119,23 @@ public final class DependencyGraph {
         }
     }
 
-    /** Has the next drain resolve an entry that belongs to no decision. */
-    public void decideEntry(int entryHandle, boolean committed) {
-        int id = entryHandle >>> poolIndexBits;
-        getPool(entryHandle).decidedIds.addInt(committed ? id : ~id);
+    /** Like {@link #attach} for a handle that may be an unordered leg's. decision must be the newest. */
+    public void attachCheck(Decision decision, int rank, int handle, long amount) {
+        if (handle > 0) {
+            attach(decision, handle);
+        } else {
+            log.appendCheck(rank, handle, amount);
+            decision.hasLoggedChecks = true;
+        }
+    }
+
+    /** Has the next drain resolve an entry or an unordered leg, if handle is not 0. It must belong to no decision. */
+    public void decideCheck(int handle, long amount, boolean committed) {
+        if (handle < 0) {
+            getSums(handle).decideLeg(~handle >>> poolIndexBits, amount, committed);
+        } else if (handle != NONE) {
+            decideEntry(handle, committed);
+        }
     }
 
     /** Has the next drain evaluate the checks that were appended to queue without evaluation. */
@@ -239,16 +248,16 @@ public final class DependencyGraph {
     public void discardEntries(AccountQueue queue) {
         while (!queue.isEmpty()) {
             Entry entry = queue.pool.getEntry(queue.headId);
-            Decision decision = getDecision(entry.position);
+            Decision decision = getDecision(entry);
             int handle = queue.pool.getHandle(entry);
             if (decision.firstEntryHandle == handle) {
-                decision.firstEntryHandle = nextHandles[handle];
+                decision.firstEntryHandle = entry.nextHandle;
             } else {
-                int previous = decision.firstEntryHandle;
-                while (nextHandles[previous] != handle) {
-                    previous = nextHandles[previous];
+                Entry previous = getEntry(decision.firstEntryHandle);
+                while (previous.nextHandle != handle) {
+                    previous = getEntry(previous.nextHandle);
                 }
-                nextHandles[previous] = nextHandles[handle];
+                previous.nextHandle = entry.nextHandle;
             }
             queue.resolve(entry, false);
         }
@@ -259,8 +268,8 @@ public final class DependencyGraph {
         decisions.removeDecision(decision);
     }
 
-    Decision getDecision(long position) {
-        return requireNonNull(decisions.findDecision(position));
+    Decision getDecision(Entry entry) {
+        return decisions.getById(entry.decisionId);
     }
 
     /** Makes entries of at least the unordered legs whose handles satisfy isSelected. The graph must be drained. */
@@ -269,18 +278,23 @@ public final class DependencyGraph {
         int firstIndex = Math.max(log.firstUnorderedIndex, log.findOldest());
         for (int index = log.findNewer(firstIndex - 1); index != NONE; index = log.findNewer(index)) {
             for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
-                int handle = log.checkHandles[check];
+                int handle = log.getHandle(check);
                 if (handle < 0 && (index < firstRecentIndex || isSelected.test(handle))) {
-                    log.checkHandles[check] = getSums(handle)
+                    int entryHandle = getSums(handle)
                             .orderLeg(
                                     ~handle >>> poolIndexBits,
                                     log.getPosition(index),
-                                    log.checkRanks[check],
-                                    log.checkAmounts[check]);
+                                    log.getRank(check),
+                                    log.getAmount(check));
+                    log.setHandle(check, entryHandle);
                 }
             }
         }
         log.firstUnorderedIndex = Math.max(firstIndex, firstRecentIndex);
+    }
+
+    private Entry getEntry(int entryHandle) {
+        return getPool(entryHandle).getEntry(entryHandle >>> poolIndexBits);
     }
 
     private PendingSums getSums(int unorderedHandle) {
@@ -289,14 +303,13 @@ public final class DependencyGraph {
 
     private void decideLoggedChecks(int index, boolean committed) {
         for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
-            int handle = log.checkHandles[check];
-            if (handle < 0) {
-                getSums(handle).decideLeg(~handle >>> poolIndexBits, log.checkAmounts[check], committed);
-            } else if (handle != NONE) {
-                decideEntry(handle, committed);
-            }
-            log.checkHandles[check] = NONE;
+            decideCheck(log.getHandle(check), log.getAmount(check), committed);
         }
+    }
+
+    private void decideEntry(int entryHandle, boolean committed) {
+        int id = entryHandle >>> poolIndexBits;
+        getPool(entryHandle).decidedIds.addInt(committed ? id : ~id);
     }
 
     private QueuePool getPool(int entryHandle) {
@@ -304,10 +317,9 @@ public final class DependencyGraph {
     }
 
     private void addEntry(Decision decision, int entryHandle) {
-        if (entryHandle >= nextHandles.length) {
-            nextHandles = Arrays.copyOf(nextHandles, 2 * entryHandle);
-        }
-        nextHandles[entryHandle] = decision.firstEntryHandle;
+        Entry entry = getEntry(entryHandle);
+        entry.decisionId = decision.id;
+        entry.nextHandle = decision.firstEntryHandle;
         decision.firstEntryHandle = entryHandle;
     }
 
@@ -339,10 +351,12 @@ public final class DependencyGraph {
             outcome = decision.knownOutcome;
         }
         if (decision.hasLoggedChecks && (outcome != Outcome.UNDECIDED || decision.failure != Decision.NO_FAILURE)) {
-            decideLoggedChecks(log.findOperation(decision.position), outcome == Outcome.COMMITTED);
+            int index = log.findOperation(decision.position);
+            decideLoggedChecks(index, outcome == Outcome.COMMITTED);
+            log.clearHandles(index);
         }
         if (outcome != Outcome.UNDECIDED) {
-            for (int handle = decision.firstEntryHandle; handle != NONE; handle = nextHandles[handle]) {
+            for (int handle = decision.firstEntryHandle; handle != NONE; handle = getEntry(handle).nextHandle) {
                 decideEntry(handle, outcome == Outcome.COMMITTED);
             }
             decision.firstEntryHandle = NONE;
@@ -358,9 +372,9 @@ public final class DependencyGraph {
         int handle = decision.firstEntryHandle;
         decision.firstEntryHandle = NONE;
         for (int next; handle != NONE; handle = next) {
-            next = nextHandles[handle];
             QueuePool pool = getPool(handle);
-            Entry entry = pool.getEntry(handle >>> poolIndexBits);
+            Entry entry = getEntry(handle);
+            next = entry.nextHandle;
             if (entry.code != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
                 AccountQueue queue = pool.getQueue(entry.queueId);
                 queue.abortAmount(entry);

@@ -10,14 +10,9 @@ public final class Entry {
     /** The code of an entry whose check is settled, or that has none. */
     public static final int SETTLED = 0;
 
-    /** The fields that a leg with a settled check does not use. */
+    /** The fields that only a close or a balance read uses. */
     static final class Detail {
-        /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. */
-        long minimum;
-
-        long maximum;
-
-        /** The account's limit and state as of the entry, for a close or a balance read. */
+        /** The account's limit and state as of the entry. */
         long overdraftLimit;
 
         int state;
@@ -33,6 +28,12 @@ public final class Entry {
     int previousId;
     int nextId;
 
+    /** Set when the entry is attached to its decision. */
+    int decisionId;
+
+    /** The handle of the next entry of the same decision. */
+    int nextHandle;
+
     /** The operation's position; for a balance read, a value that separates earlier operations from later ones. */
     long position;
 
@@ -41,6 +42,11 @@ public final class Entry {
 
     /** The committed amounts between the previous entry and this one; for the head, the exact balance before it. */
     long delta;
+
+    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. */
+    long minimum;
+
+    long maximum;
 
     byte code;
     byte rank;
@@ -64,16 +70,16 @@ public final class Entry {
     }
 
     long getMinimum() {
-        return code == SETTLED ? Long.MIN_VALUE : getDetail().minimum;
+        return code == SETTLED ? Long.MIN_VALUE : minimum;
     }
 
     long getMaximum() {
-        return code == SETTLED ? Long.MAX_VALUE : getDetail().maximum;
+        return code == SETTLED ? Long.MAX_VALUE : maximum;
     }
 
     void setCheck(int failureCode, long minimum, long maximum) {
         code = (byte) failureCode;
-        getDetail().minimum = minimum;
-        getDetail().maximum = maximum;
+        this.minimum = minimum;
+        this.maximum = maximum;
     }
 }

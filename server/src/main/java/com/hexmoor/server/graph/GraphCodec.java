@@ -1,5 +1,7 @@
 package com.hexmoor.server.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -90,7 +92,7 @@ public final class GraphCodec {
             boolean closes = in.readBoolean();
             long overdraftLimit = in.readVarint();
             graph.attach(
-                    graph.getDecision(position),
+                    requireNonNull(graph.findDecision(position)),
                     closes
                             ? queue.appendClose(position, code, minimum, maximum, overdraftLimit)
                             : queue.append(position, amount, rank, code, minimum, maximum));

@@ -27,17 +27,15 @@ final class OperationLog {
 
     private static final int MIN_CAPACITY = 16;
 
-    // The passed checks of the operations, in the same order.
-    int[] checkHandles = new int[MIN_CAPACITY];
-    long[] checkAmounts = new long[MIN_CAPACITY];
-    byte[] checkRanks = new byte[MIN_CAPACITY];
-
     /** No operation before this index has an unordered leg. */
     int firstUnorderedIndex = 1;
 
     private long[] longs = new long[MIN_CAPACITY * STRIDE];
     private int[] ints = new int[MIN_CAPACITY * STRIDE];
     private int[] buckets = new int[2 * MIN_CAPACITY];
+
+    /** The operations' passed checks in the same order, each as its amount and then (handle << 8 | rank). */
+    private long[] checks = new long[2 * MIN_CAPACITY];
 
     // Index NONE is never used, and has no checks.
     private int firstIndex = 1;
@@ -101,12 +99,11 @@ final class OperationLog {
     /** Adds a check to the newest operation. */
     void appendCheck(int rank, int handle, long amount) {
         int check = checkCount++;
-        if (check == checkHandles.length) {
-            resizeChecks(2 * check);
+        if (2 * check == checks.length) {
+            checks = Arrays.copyOf(checks, 2 * checks.length);
         }
-        checkHandles[check] = handle;
-        checkAmounts[check] = amount;
-        checkRanks[check] = (byte) rank;
+        checks[2 * check] = amount;
+        checks[2 * check + 1] = (long) handle << Byte.SIZE | rank;
         ints[(limitIndex - 1) * STRIDE + CHECK_LIMIT] = check + 1;
     }
 
@@ -151,6 +148,28 @@ final class OperationLog {
         return ints[index * STRIDE + CHECK_LIMIT];
     }
 
+    long getAmount(int check) {
+        return checks[2 * check];
+    }
+
+    int getRank(int check) {
+        return (int) checks[2 * check + 1] & 0xFF;
+    }
+
+    int getHandle(int check) {
+        return (int) (checks[2 * check + 1] >> Byte.SIZE);
+    }
+
+    void setHandle(int check, int handle) {
+        checks[2 * check + 1] = (long) handle << Byte.SIZE | getRank(check);
+    }
+
+    void clearHandles(int index) {
+        for (int check = getFirstCheck(index); check < getCheckLimit(index); check++) {
+            setHandle(check, NONE);
+        }
+    }
+
     /** Near positions get near buckets; adding the upper bits spreads positions whose stride is a power of two. */
     private int getBucket(long position) {
         return (int) (position + (position >>> Integer.numberOfTrailingZeros(buckets.length))) & (buckets.length - 1);
@@ -170,9 +189,8 @@ final class OperationLog {
             int checkLimit = getCheckLimit(index);
             if (getPosition(index) != 0) {
                 for (; check < checkLimit; check++) {
-                    checkHandles[checkCount] = checkHandles[check];
-                    checkAmounts[checkCount] = checkAmounts[check];
-                    checkRanks[checkCount++] = checkRanks[check];
+                    checks[2 * checkCount] = checks[2 * check];
+                    checks[2 * checkCount++ + 1] = checks[2 * check + 1];
                 }
                 for (int field = 0; field < STRIDE; field++) {
                     longs[target * STRIDE + field] = longs[index * STRIDE + field];
@@ -200,7 +218,7 @@ final class OperationLog {
         } else if (capacity > 1 << 18 && 32 * limitIndex < capacity) {
             // The backlog of a stalled ledger has ended.
             capacity /= 2;
-            resizeChecks(Math.max(checkCount, checkHandles.length / 2));
+            checks = Arrays.copyOf(checks, 2 * Math.max(MIN_CAPACITY, checkCount));
         } else {
             Arrays.fill(buckets, NONE);
             return;
@@ -208,11 +226,5 @@ final class OperationLog {
         longs = Arrays.copyOf(longs, capacity * STRIDE);
         ints = Arrays.copyOf(ints, capacity * STRIDE);
         buckets = new int[2 * capacity];
-    }
-
-    private void resizeChecks(int capacity) {
-        checkHandles = Arrays.copyOf(checkHandles, Math.max(MIN_CAPACITY, capacity));
-        checkAmounts = Arrays.copyOf(checkAmounts, checkHandles.length);
-        checkRanks = Arrays.copyOf(checkRanks, checkHandles.length);
     }
 }

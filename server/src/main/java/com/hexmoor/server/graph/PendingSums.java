@@ -39,7 +39,7 @@ public final class PendingSums extends Padded {
     /** With amounts of at most Bounds.WIDTH_UNIT, this keeps the sums below 2^61. */
     private static final int MAX_UNORDERED_COUNT = 1 << 21;
 
-    private static final int PREFETCH_RUN = 128;
+    static final int PREFETCH_RUN = 128;
 
     private final QueuePool pool;
     private final Store store;
@@ -48,9 +48,9 @@ public final class PendingSums extends Padded {
     private final long[] slots = new long[PREFETCH_RUN];
     private long[] records = new long[16 * STRIDE];
 
-    // The legs that resolveDecidedLegs will resolve: the tag if committed, or else its complement.
-    private int[] decidedTags = new int[16];
-    private long[] decidedAmounts = new long[16];
+    /** The legs that resolveDecidedLegs will resolve, each as its amount and then (tag << 1 | 1 if committed). */
+    private long[] decidedLegs = new long[32];
+
     private int decidedCount;
 
     public PendingSums(QueuePool pool, Store store) {
@@ -154,26 +154,29 @@ public final class PendingSums extends Padded {
 
     /** Has {@link #resolveDecidedLegs} resolve an unordered leg. */
     void decideLeg(int tag, long amount, boolean committed) {
-        int item = decidedCount++;
-        if (item == decidedTags.length) {
-            decidedTags = Arrays.copyOf(decidedTags, 2 * item);
-            decidedAmounts = Arrays.copyOf(decidedAmounts, 2 * item);
+        int offset = 2 * decidedCount++;
+        if (offset == decidedLegs.length) {
+            decidedLegs = Arrays.copyOf(decidedLegs, 2 * offset);
         }
-        decidedTags[item] = committed ? tag : ~tag;
-        decidedAmounts[item] = amount;
+        decidedLegs[offset] = amount;
+        decidedLegs[offset + 1] = tag << 1 | (committed ? 1 : 0);
+    }
+
+    /** Loads at most PREFETCH_RUN accounts. */
+    void findSlots(long[] numbers, int count) {
+        store.findSlots(numbers, slots, count);
     }
 
     void resolveDecidedLegs() {
         for (int start = 0; start < decidedCount; start += PREFETCH_RUN) {
             int count = Math.min(decidedCount - start, PREFETCH_RUN);
             for (int item = 0; item < count; item++) {
-                int tag = decidedTags[start + item];
-                accounts[item] = records[(tag ^ tag >> 31) * STRIDE + ACCOUNT];
+                accounts[item] = records[((int) decidedLegs[2 * (start + item) + 1] >>> 1) * STRIDE + ACCOUNT];
             }
-            store.findSlots(accounts, slots, count);
+            findSlots(accounts, count);
             for (int item = 0; item < count; item++) {
-                int tag = decidedTags[start + item];
-                resolveLeg(tag ^ tag >> 31, slots[item], decidedAmounts[start + item], tag > 0);
+                int packed = (int) decidedLegs[2 * (start + item) + 1];
+                resolveLeg(packed >>> 1, slots[item], decidedLegs[2 * (start + item)], (packed & 1) != 0);
             }
         }
         decidedCount = 0;

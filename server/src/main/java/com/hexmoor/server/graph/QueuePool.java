@@ -1,5 +1,6 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * is named by a positive handle: its id above the pool's index in the graph. An unordered leg's handle is the
  * complement of the same for its account's tag.
  */
-public final class QueuePool {
+public final class QueuePool extends Padded {
     /** What the owner of the accounts does when their queues change. A worker may call it. */
     public interface Owner {
         /** The last entry is gone; the owner may release queue. */
@@ -29,6 +30,9 @@ public final class QueuePool {
     /** The entries that {@link #resolveDecidedEntries} will resolve: the id if committed, or else its complement. */
     final IntArrayList decidedIds = new IntArrayList();
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     /** Null on a relay, whose chains are ordered. */
     @Nullable
     PendingSums sums;
@@ -39,6 +43,7 @@ public final class QueuePool {
 
     private final IdAllocator queueIds = new IdAllocator();
     private final IdAllocator entryIds = new IdAllocator();
+    private final long[] prefetchAccounts = new long[PendingSums.PREFETCH_RUN];
     private AccountQueue[] queues = {};
     private Entry[] entries = {new Entry(IdAllocator.NONE)};
 
@@ -108,9 +113,23 @@ public final class QueuePool {
         if (sums != null) {
             sums.resolveDecidedLegs();
         }
-        for (int item = 0; item < decidedIds.size(); item++) {
-            int decidedId = decidedIds.getInt(item);
-            resolveEntry(entries[decidedId < 0 ? ~decidedId : decidedId], decidedId > 0);
+        for (int start = 0; start < decidedIds.size(); start += PendingSums.PREFETCH_RUN) {
+            int count = Math.min(decidedIds.size() - start, PendingSums.PREFETCH_RUN);
+            long sum = 0;
+            // This short loop overlaps the cache misses of entries and queues.
+            for (int item = 0; item < count; item++) {
+                Entry entry = getDecidedEntry(start + item);
+                AccountQueue queue = queues[entry.queueId];
+                prefetchAccounts[item] = queue.account;
+                sum += entries[entry.nextId].delta + queue.entryCount;
+            }
+            prefetchSum += sum;
+            if (sums != null) {
+                sums.findSlots(prefetchAccounts, count);
+            }
+            for (int item = start; item < start + count; item++) {
+                resolveEntry(getDecidedEntry(item), decidedIds.getInt(item) > 0);
+            }
         }
         decidedIds.clear();
     }
@@ -120,6 +139,11 @@ public final class QueuePool {
             queue.dirty = true;
             dirtyIds.addInt(queue.id);
         }
+    }
+
+    private Entry getDecidedEntry(int item) {
+        int decidedId = decidedIds.getInt(item);
+        return entries[decidedId ^ decidedId >> 31];
     }
 
     private void resolveEntry(Entry entry, boolean committed) {

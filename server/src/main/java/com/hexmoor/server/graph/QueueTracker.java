@@ -137,13 +137,13 @@ final class QueueTracker {
         if (entry.code == Entry.SETTLED) {
             return true;
         }
-        long read = bounds.evaluate(entry.getMinimum(), entry.getMaximum(), entry.code, queue.pool.exactOnly);
+        long read = bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly);
         if (read == LegRead.UNSETTLED) {
             return false;
         }
         entry.code = Entry.SETTLED;
         unsettledCount--;
-        graph.addOwnRead(graph.getDecision(entry.position), entry.rank, read);
+        graph.addOwnRead(graph.getDecision(entry), entry.rank, read);
         return true;
     }
 

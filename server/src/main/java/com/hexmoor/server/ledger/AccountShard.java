@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.BalanceObserver;
-import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
@@ -103,7 +102,7 @@ final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.
         }
     }
 
-    /** Adds the amount of a check whose operation has passed all checks on this ledger, and sets its handle. */
+    /** Adds the amount of a passed check whose operation is undecided, and sets its handle. */
     void addPassedCheck(PlanChecks checks, int check, long position) {
         long slot = checks.slots[check];
         long amount = checks.amounts[check];
@@ -123,25 +122,12 @@ final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.
      * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
      */
     void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
-        boolean unsettled = checks.reads[check] == LegRead.UNSETTLED;
-        long amount = rejected ? 0 : checks.amounts[check];
-        if (!unsettled && (amount == 0 || LegRead.isFailure(checks.reads[check]))) {
+        if (checks.reads[check] == LegRead.UNSETTLED) {
+            appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
+        } else if (rejected || LegRead.isFailure(checks.reads[check])) {
             checks.handles[check] = PlanChecks.NO_HANDLE;
-            return;
-        }
-        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
-        loadInterval(checks, check);
-        int entryCode = unsettled ? code : Entry.SETTLED;
-        boolean updates = checks.getKind(check) == PlanChecks.UPDATE;
-        if (updates && checks.getState(check) == Operation.STATE_CLOSED) {
-            checks.handles[check] =
-                    queue.appendClose(position, entryCode, minimum, maximum, getNewLimit(checks, check));
-            return;
-        }
-        checks.handles[check] = queue.append(position, amount, checks.getRank(check), entryCode, minimum, maximum);
-        if (updates && code != Outcome.ACCOUNT_CLOSED) {
-            // Only an undecided close can still reject this update, and that close would restore the limit.
-            applyAdministration(checks, check);
+        } else {
+            addPassedCheck(checks, check, position);
         }
     }
 
@@ -219,6 +205,21 @@ final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.
         }
         loadInterval(checks, check);
         return sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+    }
+
+    private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
+        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
+        loadInterval(checks, check);
+        boolean updates = checks.getKind(check) == PlanChecks.UPDATE;
+        if (updates && checks.getState(check) == Operation.STATE_CLOSED) {
+            checks.handles[check] = queue.appendClose(position, code, minimum, maximum, getNewLimit(checks, check));
+            return;
+        }
+        checks.handles[check] = queue.append(position, amount, checks.getRank(check), code, minimum, maximum);
+        if (updates && code != Outcome.ACCOUNT_CLOSED) {
+            // Only an undecided close can still reject this update, and that close would restore the limit.
+            applyAdministration(checks, check);
+        }
     }
 
     private void applyAdministration(PlanChecks checks, int check) {

@@ -219,10 +219,8 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
             return;
         }
         for (int index = plan.getCheckStart(operation); enqueued && index < plan.getCheckLimit(operation); index++) {
-            int handle = plan.checks.handles[plan.checks.order[index]];
-            if (handle != PlanChecks.NO_HANDLE) {
-                graph.decideEntry(handle, outcome == Outcome.COMMITTED);
-            }
+            int check = plan.checks.order[index];
+            graph.decideCheck(plan.checks.handles[check], plan.checks.amounts[check], outcome == Outcome.COMMITTED);
         }
         finish(plan, operation, outcome);
     }
@@ -250,7 +248,7 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
             int check = checks.order[index];
             if (checks.handles[check] != PlanChecks.NO_HANDLE) {
-                graph.attach(decision, checks.handles[check]);
+                graph.attachCheck(decision, checks.getRank(check), checks.handles[check], checks.amounts[check]);
             }
             if (checks.reads[check] != LegRead.UNSETTLED) {
                 addRead(decision, checks.getRank(check), checks.reads[check], passed);

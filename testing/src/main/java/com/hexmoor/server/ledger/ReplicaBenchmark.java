@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Measures one replica, with its id index, history and checkpoints, on the busiest ledger's part of a workload. The
@@ -50,6 +51,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private final long[] remoteLegs = new long[ROUND_OPERATIONS];
 
     private final byte[] localIdRanks = new byte[ROUND_OPERATIONS];
+
+    private final LongArrayList sliceNanos = new LongArrayList();
 
     private long position;
 
@@ -115,6 +118,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
 
     private void runTransfers(Population population, long transferCount) {
         var generator = new TransferGenerator(population, 1, 1);
+        sliceNanos.clear();
         long transferNumber = 0;
         long totalNanos = 0;
         long reportNanos = 0;
@@ -135,6 +139,13 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 reportNanos = 0;
             }
         }
+        long[] sortedNanos = sliceNanos.toLongArray();
+        Arrays.sort(sortedNanos);
+        System.out.printf(
+                "slice time: p50 %.2f ms, p99 %.2f ms, maximum %.2f ms%n",
+                sortedNanos[sortedNanos.length / 2] / 1e6,
+                sortedNanos[sortedNanos.length * 99 / 100] / 1e6,
+                sortedNanos[sortedNanos.length - 1] / 1e6);
         System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
@@ -178,7 +189,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
             runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), replica.inbox::isEmpty);
             replica.executor.collectPublication(true);
             replica.executor.decider.results.drainTo(record.clear());
-            totalNanos += System.nanoTime() - startNanos;
+            sliceNanos.addLong(System.nanoTime() - startNanos);
+            totalNanos += sliceNanos.getLong(sliceNanos.size() - 1);
             ResultStream.decode(new ByteReader().wrap(record.getArray(), 0, record.getLength()), this);
         }
         slices.clear();

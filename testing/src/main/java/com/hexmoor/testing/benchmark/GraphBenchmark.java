@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
-import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
@@ -204,12 +203,17 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     }
 
     private void enqueueLeg(Decision decision, int account, int rank, long amount, long read) {
-        AccountQueue queue = sums.getOrCreateQueue(getOrCreateTag(account), balances[account]);
-        int code = read == LegRead.UNSETTLED ? getCode(amount) : Entry.SETTLED;
-        graph.attach(decision, queue.append(position, amount, rank, code, getMinimum(amount), getMaximum(amount)));
-        if (read != LegRead.UNSETTLED) {
-            graph.addOwnRead(decision, rank, read);
+        if (read == LegRead.UNSETTLED) {
+            AccountQueue queue = sums.getOrCreateQueue(getOrCreateTag(account), balances[account]);
+            int code = getCode(amount);
+            graph.attach(decision, queue.append(position, amount, rank, code, getMinimum(amount), getMaximum(amount)));
+            return;
         }
+        if (read >= 0) {
+            int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, rank, amount);
+            graph.attachCheck(decision, rank, handle, amount);
+        }
+        graph.addOwnRead(decision, rank, read);
     }
 
     private static long getMinimum(long amount) {
