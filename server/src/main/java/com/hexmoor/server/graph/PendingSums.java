@@ -159,7 +159,7 @@ public final class PendingSums extends Padded {
             decidedLegs = Arrays.copyOf(decidedLegs, 2 * offset);
         }
         decidedLegs[offset] = amount;
-        decidedLegs[offset + 1] = tag << 1 | (committed ? 1 : 0);
+        decidedLegs[offset + 1] = (long) tag << 1 | (committed ? 1 : 0);
     }
 
     /** Loads at most PREFETCH_RUN accounts. */

@@ -20,7 +20,7 @@ import java.math.BigInteger;
  * executed operation and assuming that no undecided close commits.
  */
 final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.Store {
-    final AccountTable table = new AccountTable();
+    final AccountTable table;
     final QueuePool queues;
     final PendingSums sums;
     final PlanVolumes volumes = new PlanVolumes();
@@ -37,13 +37,10 @@ final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.
     private long issuedUpper;
     private long issuedLower;
 
-    AccountShard(Scheduling scheduling) {
+    AccountShard(Scheduling scheduling, int shardCount) {
+        table = new AccountTable(shardCount);
         queues = new QueuePool(scheduling, this);
         sums = new PendingSums(queues, this);
-    }
-
-    static int getShard(long account, int shardCount) {
-        return shardCount == 1 ? 0 : (((int) AccountTable.hashAccount(account) & 0xFFFF) * shardCount) >>> 16;
     }
 
     BigInteger getIssuedSinceStart() {

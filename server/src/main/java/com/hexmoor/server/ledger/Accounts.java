@@ -3,6 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.AccountTable;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -20,11 +21,11 @@ final class Accounts {
         String rule = runtime.getCluster().settings().getString("scheduling", "deferred");
         scheduling = Scheduling.valueOf(rule.toUpperCase(Locale.ROOT));
         shards = new AccountShard[runtime.getWorkers().getWorkerCount()];
-        Arrays.setAll(shards, index -> new AccountShard(scheduling));
+        Arrays.setAll(shards, index -> new AccountShard(scheduling, shards.length));
     }
 
     AccountShard getShard(long account) {
-        return shards[AccountShard.getShard(account, shards.length)];
+        return shards[AccountTable.getShard(account, shards.length)];
     }
 
     List<QueuePool> getQueuePools() {

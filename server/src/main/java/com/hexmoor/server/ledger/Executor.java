@@ -60,7 +60,7 @@ final class Executor {
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
         Arrays.setAll(plans, index -> new Plan(input, ledger, ledgerCode, idKeys, plans.length));
         runner = new PlanRunner(plans, runtime.getWorkers(), history, idIndex, accounts.shards, decider);
-        parallelThreshold = settings.getInt("parallel_threshold", 2048);
+        parallelThreshold = settings.getInt("parallel_threshold", 1024);
         selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
     }
 

@@ -126,12 +126,12 @@ final class Plan extends Padded {
         return reader.wrap(input.bytes, input.payloadOffsets[index], input.payloadLengths[index]);
     }
 
-    /**
-     * Prepares for decoding while other workers do, by taking the previous round's cache lines back. The object that
-     * decoding writes is allocated anew, because a long-lived one ends up sharing lines with those of other workers.
-     */
-    void acquireLines() {
+    void reallocateScratch() {
         decoded = new Operation();
+    }
+
+    /** Takes the previous round's cache lines back from the other workers, for decoding. */
+    void acquireLines() {
         checks.acquireDecodedLines(checkStarts[operationCount]);
         for (int shard = 0; shard < idRegions.shardCount; shard++) {
             Arrays.fill(idHashes, idRegions.getStart(shard), idRegions.getLimit(shard), 0);

@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger;
 
 import com.hexmoor.server.runtime.CacheLines;
+import com.hexmoor.server.storage.AccountTable;
 import java.util.Arrays;
 
 /**
@@ -59,7 +60,7 @@ final class PlanChecks {
 
     /** Adds the check that has orderIndex in operation order, and returns it. */
     int addCheck(int orderIndex, int operation, int kind, int rank, long account, long amount) {
-        int check = regions.allocateIndex(AccountShard.getShard(account, regions.shardCount));
+        int check = regions.allocateIndex(AccountTable.getShard(account, regions.shardCount));
         order[orderIndex] = check;
         accounts[check] = account;
         amounts[check] = amount;

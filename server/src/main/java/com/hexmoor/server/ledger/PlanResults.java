@@ -10,6 +10,9 @@ import com.hexmoor.server.wire.ResultStream;
 final class PlanResults extends Padded {
     final Plan plan;
 
+    /** Holds the results while another thread than the node thread records them. */
+    ResultStream stream = new ResultStream();
+
     /** The sum of the committed operations' terms in the {@link OutcomeHash}. */
     long committedHash;
 

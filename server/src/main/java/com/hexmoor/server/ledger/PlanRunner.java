@@ -20,8 +20,14 @@ final class PlanRunner {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
     private static final int INLINE_PLAN_OPERATIONS = 128;
 
-    /** A longer round has fewer barriers, but looser bounds. */
-    private static final int WORKER_PLAN_OPERATIONS = 2048;
+    /** A longer round has fewer barriers, but looser bounds, and its accounts leave the caches between the passes. */
+    private static final int WORKER_PLAN_OPERATIONS = 256;
+
+    /**
+     * The collector moves the workers' scratch objects next to each other, where they share cache lines. After this many
+     * rounds, each worker allocates new ones in its own buffer.
+     */
+    private static final int REALLOCATION_ROUNDS = 256;
 
     private final PlanInput input;
     private final Plan[] plans;
@@ -31,6 +37,7 @@ final class PlanRunner {
     private final AccountShard[] shards;
     private final IdChecker[] idCheckers;
     private final Decider decider;
+    private long roundCount;
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
@@ -72,16 +79,21 @@ final class PlanRunner {
 
     /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
     void runOnWorkers(int minEntryCount) {
-        int roundCount = Math.ceilDiv(input.count, WORKER_PLAN_OPERATIONS * plans.length);
-        for (long round = 0; round < roundCount; round++) {
-            int start = (int) (input.count * round / roundCount);
-            runRound(start, (int) (input.count * (round + 1) / roundCount) - start, minEntryCount);
+        int inputRoundCount = Math.ceilDiv(input.count, WORKER_PLAN_OPERATIONS * plans.length);
+        for (long round = 0; round < inputRoundCount; round++) {
+            int start = (int) (input.count * round / inputRoundCount);
+            runRound(start, (int) (input.count * (round + 1) / inputRoundCount) - start, minEntryCount);
         }
         input.acquireLines(input.count);
     }
 
     private void runRound(int start, int count, int minEntryCount) {
+        boolean reallocates = roundCount++ % REALLOCATION_ROUNDS == 0;
         workers.runAll(plans.length, index -> {
+            if (reallocates) {
+                plans[index].reallocateScratch();
+                planResults[index].stream = new ResultStream();
+            }
             int offset = count * index / plans.length;
             int limit = count * (index + 1) / plans.length;
             plans[index].acquireLines();
@@ -104,17 +116,16 @@ final class PlanRunner {
             }
             return;
         }
-        var streams = new ResultStream[plans.length];
         workers.runAll(shards.length, shard -> {
             for (Plan plan : plans) {
                 applyChecks(plan, shard);
             }
             plans[shard].prefetchSum = plans[shard].checks.loadReads();
-            streams[shard] = new ResultStream();
-            planResults[shard].recordProven(streams[shard]);
+            planResults[shard].recordProven(planResults[shard].stream);
         });
         for (int index = 0; index < plans.length; index++) {
-            decider.results.addAll(streams[index]);
+            decider.results.addAll(planResults[index].stream);
+            planResults[index].stream.clear();
             prefetchSum = plans[index].loadRemoteOperations();
             decider.decideRemaining(planResults[index], true);
         }

@@ -24,8 +24,7 @@ final class PlanVolumes {
     }
 
     int getOffset(long account) {
-        // The low 16 bits choose the shard.
-        return (int) (AccountTable.hashAccount(account) >>> 16) & offsetMask;
+        return (int) AccountTable.hashAccount(account) & offsetMask;
     }
 
     long getDebits(int offset) {

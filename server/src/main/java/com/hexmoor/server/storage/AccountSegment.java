@@ -33,25 +33,24 @@ final class AccountSegment {
     /** The number of leading hash bits that all of this segment's accounts share. */
     final int depth;
 
+    /** The table's; see {@link AccountTable#AccountTable(int)}. */
+    final long multiplier;
+
     final long layout;
     final long[] records;
     private int accountCount;
     private long totalDisplacement;
 
-    AccountSegment(int depth, boolean isMixed, int slotCount) {
+    AccountSegment(long multiplier, int depth, boolean isMixed, int slotCount) {
+        this.multiplier = multiplier;
         this.depth = depth;
         this.records = new long[slotCount * RECORD_LONGS];
         this.layout = (long) (records.length - TAIL_LONGS) << LENGTH_SHIFT | (isMixed ? MIXED_FLAG : 0) | depth;
     }
 
-    static long computeFibonacciHash(long number) {
-        return number * 0x9E3779B97F4A7C15L;
-    }
-
-    static int getHomeOffset(long layout, long number) {
+    static int getHomeOffset(long layout, long number, long fibonacciHash) {
         // A shift uses only the low 6 bits of its distance, which are the depth.
-        long hash =
-                (layout & MIXED_FLAG) != 0 ? AccountTable.hashAccount(number) : computeFibonacciHash(number) << layout;
+        long hash = (layout & MIXED_FLAG) != 0 ? AccountTable.hashAccount(number) : fibonacciHash << layout;
         return (int) Math.unsignedMultiplyHigh(hash, layout >>> LENGTH_SHIFT) & -RECORD_LONGS;
     }
 
@@ -77,7 +76,7 @@ final class AccountSegment {
 
     /** Stores a record and returns its offset. */
     int add(long key, long balance, long overdraftLimit, long metadata) {
-        int offset = getHomeOffset(layout, ~key);
+        int offset = getHomeOffset(layout, ~key, ~key * multiplier);
         while (records[offset] != 0) {
             if (records[offset] == key) {
                 throw new IllegalStateException("account number=" + ~key + " already exists");
@@ -104,7 +103,7 @@ final class AccountSegment {
 
     /** Returns a new segment of the accounts whose hash has the given value under mask. */
     AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
-        var target = new AccountSegment(newDepth, isMixed, slotCount);
+        var target = new AccountSegment(multiplier, newDepth, isMixed, slotCount);
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
             if (isSelected(records[offset], mask, value)) {
                 target.add(
@@ -120,7 +119,7 @@ final class AccountSegment {
         return target;
     }
 
-    private static boolean isSelected(long key, long mask, long value) {
-        return key != 0 && (computeFibonacciHash(~key) & mask) == value;
+    private boolean isSelected(long key, long mask, long value) {
+        return key != 0 && ((~key * multiplier) & mask) == value;
     }
 }

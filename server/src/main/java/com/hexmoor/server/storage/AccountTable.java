@@ -27,6 +27,9 @@ public final class AccountTable {
     private static final int TAG_MASK = (1 << STATE_SHIFT) - 1;
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
 
+    /** 2^64 divided by the golden ratio. */
+    private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOT_COUNT = 8;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
@@ -35,6 +38,7 @@ public final class AccountTable {
     private static final int PREFETCH_INDEX = HASH_INDEX + 1;
 
     private final int maxSegmentAccounts;
+    private final long multiplier;
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
     /** Holds the state hash at HASH_INDEX; the padding keeps workers' hashes in separate cache lines. */
     private final long[] paddedHash = new long[2 * HASH_INDEX];
@@ -49,17 +53,26 @@ public final class AccountTable {
     private long epoch;
     private long checkpointEpoch;
 
-    public AccountTable() {
-        this(5600);
+    /**
+     * Creates a table for one of shardCount shards. A shard is a range of Fibonacci hashes, which the table stretches to
+     * all 64 bits. Consecutive numbers thus stay evenly spaced; a random choice of shard would make them collide.
+     */
+    public AccountTable(int shardCount) {
+        this(shardCount, 5600);
     }
 
     /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
-    AccountTable(int maxSegmentAccounts) {
+    AccountTable(int shardCount, int maxSegmentAccounts) {
         this.maxSegmentAccounts = maxSegmentAccounts;
-        installSegment(0, new AccountSegment(0, false, MIN_SLOT_COUNT));
+        multiplier = FIBONACCI_MULTIPLIER * shardCount;
+        installSegment(0, new AccountSegment(multiplier, 0, false, MIN_SLOT_COUNT));
     }
 
-    /** Returns a well-mixed hash (the SplitMix64 finalizer). The table's placement does not depend on bits 0-15. */
+    public static int getShard(long number, int shardCount) {
+        return (int) Math.unsignedMultiplyHigh(number * FIBONACCI_MULTIPLIER, shardCount);
+    }
+
+    /** Returns a well-mixed hash (the SplitMix64 finalizer). */
     public static long hashAccount(long number) {
         long hash = (number ^ (number >>> 30)) * 0xBF58476D1CE4E5B9L;
         hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
@@ -113,7 +126,7 @@ public final class AccountTable {
             throw new IllegalArgumentException("account number=" + number + " is negative");
         }
         long metadata = epoch << EPOCH_SHIFT | encodeState(state);
-        long hash = AccountSegment.computeFibonacciHash(number);
+        long hash = number * multiplier;
         AccountSegment segment = segments[getDirectoryIndex(hash)];
         if (segment.isFull()) {
             growSegment(hash, segment);
@@ -307,8 +320,9 @@ public final class AccountTable {
     }
 
     private long getHomeSlot(long number) {
-        int index = getDirectoryIndex(AccountSegment.computeFibonacciHash(number));
-        return (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], number);
+        long hash = number * multiplier;
+        int index = getDirectoryIndex(hash);
+        return (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], number, hash);
     }
 
     private long probeFrom(long homeSlot, long number) {
@@ -339,7 +353,7 @@ public final class AccountTable {
     }
 
     private void preserveRecord(long[] records, int offset) {
-        long prefix = AccountSegment.computeFibonacciHash(~records[offset + KEY]) >>> (64 - MAX_DEPTH);
+        long prefix = (~records[offset + KEY] * multiplier) >>> (64 - MAX_DEPTH);
         for (int index = 0; index < activeSnapshots.size(); index++) {
             Snapshot snapshot = activeSnapshots.get(index);
             if (prefix >= snapshot.nextPrefix) {
