@@ -80,7 +80,7 @@ final class BenchOptions {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "This instance's connections (default: one a thread, and enough to reach every gateway).")
+            description = "This instance's connections (default: the fewest that load all gateways equally).")
     @Nullable
     Integer connectionCount;
 

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** One instance's part of a benchmark: opening the accounts, the load, and the verification. */
 final class BenchRun {
-    private static final double RATE_PER_THREAD = 250_000;
+    private static final double RATE_PER_THREAD = 500_000;
     private static final int CLOSED_LOOP_THREADS = 4;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
     /** How long the replaying instance waits for the last transfers of the others. */
@@ -78,7 +78,8 @@ final class BenchRun {
         // A replay keeps the file's order by using one connection.
         int defaultCount = options.transfersFile != null
                 ? 1
-                : Math.max(traffic.size(), Math.ceilDiv(config.endpoints().size(), instance.count()));
+                : ConnectionPool.countBalancedConnections(
+                        traffic.size(), instance.count(), config.endpoints().size());
         int connectionCount = Objects.requireNonNullElse(options.connectionCount, defaultCount);
         try (ConnectionPool pool = new ConnectionPool(config, timeout, traffic.size())) {
             return measureLoad(pool.openConnections(connectionCount, instance.index() * connectionCount), timeout);

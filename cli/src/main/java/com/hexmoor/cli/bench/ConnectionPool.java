@@ -35,6 +35,15 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
+    /** Returns the fewest connections of each instance that give all threads, and all gateways, equally many. */
+    static int countBalancedConnections(int threadCount, int instanceCount, int gatewayCount) {
+        int connectionCount = threadCount;
+        while (connectionCount * instanceCount % gatewayCount != 0) {
+            connectionCount += threadCount;
+        }
+        return connectionCount;
+    }
+
     /** Returns the connections by group. Consecutive connections prefer consecutive gateways, from firstGateway. */
     List<List<HexmoorClient>> openConnections(int connectionCount, int firstGateway) {
         // A refusal is a measurement, so it is reported at once and not retried.

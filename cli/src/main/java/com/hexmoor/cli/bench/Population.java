@@ -16,11 +16,16 @@ public final class Population {
     private static final long TIGHT_MAKER_OPENING_BALANCE = 5 * MEAN_AMOUNT;
     private static final double LEDGER_EXPONENT = -1.3;
     private static final int MIN_CUSTOMERS_PER_LEDGER = 2;
+    private static final int SHARE_BUCKET_COUNT = 1024;
     /** A prime above any customer count, so that multiplying by it permutes the ranks. */
     private static final long RANK_MULTIPLIER = 2_654_435_761L;
 
     private final Workload workload;
     private final double[] cumulativeShares;
+
+    /** For each equal interval of shares, the ledger at its start. A binary search mispredicts most of its branches. */
+    private final int[] firstLedgerByBucket = new int[SHARE_BUCKET_COUNT];
+
     private final int[] customerCounts;
     private final ZipfSampler[] rankSamplers;
 
@@ -33,6 +38,10 @@ public final class Population {
                     + " for " + ledgerCount + " ledgers");
         }
         cumulativeShares = computeCumulativeShares(ledgerCount);
+        Arrays.setAll(firstLedgerByBucket, bucket -> {
+            int index = Arrays.binarySearch(cumulativeShares, (double) bucket / SHARE_BUCKET_COUNT);
+            return index < 0 ? -index - 1 : index;
+        });
         customerCounts = new int[ledgerCount];
         rankSamplers = new ZipfSampler[ledgerCount];
         long assignedCount = 0;
@@ -78,8 +87,12 @@ public final class Population {
     }
 
     int sampleLedger(RandomGenerator random) {
-        int index = Arrays.binarySearch(cumulativeShares, random.nextDouble());
-        return index < 0 ? -index - 1 : index;
+        double share = random.nextDouble();
+        int ledger = firstLedgerByBucket[(int) (share * SHARE_BUCKET_COUNT)];
+        while (cumulativeShares[ledger] < share) {
+            ledger++;
+        }
+        return ledger;
     }
 
     long sampleCustomer(int ledger, RandomGenerator random) {

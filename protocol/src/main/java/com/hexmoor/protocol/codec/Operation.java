@@ -109,7 +109,10 @@ public final class Operation {
             return;
         }
         for (int index = 0; index < legCount; index++) {
-            addParticipant(legLedgers[index]);
+            // A ledger's legs are usually adjacent.
+            if (index == 0 || legLedgers[index] != legLedgers[index - 1]) {
+                addParticipant(legLedgers[index]);
+            }
         }
         for (int index = 0; index < conditionCount; index++) {
             addParticipant(conditionLedgers[index]);
