@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The I/O thread's end of a link: framing, writes and liveness. Subclasses establish who the peer is. */
 abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     static final long TICK_MILLIS = 1000;
+    private static final long PHASE_MILLIS = 10;
+    private static final int LINKS_PER_PHASE = 10;
 
     final Transport transport;
     final Channel channel;
@@ -90,9 +92,10 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         return decoder.holdsBudget();
     }
 
-    /** Starts the ticks, in phase with those of other links, so that one wakeup serves them all. */
+    /** Starts the ticks, in phase with those of a few other links: one wakeup serves them, and their pings are no burst. */
     final void start() {
-        long delayMillis = TICK_MILLIS - NodeLoop.getNanoTime() / 1_000_000 % TICK_MILLIS;
+        long phaseMillis = transport.getCounters().openLinks.sum() / LINKS_PER_PHASE * PHASE_MILLIS;
+        long delayMillis = TICK_MILLIS - Math.floorMod(NodeLoop.getNanoTime() / 1_000_000 - phaseMillis, TICK_MILLIS);
         ticker = eventLoop.scheduleWithFixedDelay(this::onTick, delayMillis, TICK_MILLIS, TimeUnit.MILLISECONDS);
         transport.getCounters().openLinks.increment();
         channel.closeFuture().addListener(_ -> runOnEventLoop(this::releaseResources));
