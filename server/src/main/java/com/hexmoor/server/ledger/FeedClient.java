@@ -67,7 +67,8 @@ final class FeedClient {
             case FeedProtocol.READ_BALANCES -> {
                 var request = new BalanceReader.Request(
                         message.readVarint(),
-                        message.readSection(),
+                        // A copy, because a read that waits would retain the whole message.
+                        new ByteReader(message.readSizedBytes()),
                         balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()));
                 if (!replica.isRecovering() && replica.inbox.getByteCount() < maxInboxBytes) {
                     replica.inbox.add(

@@ -27,6 +27,13 @@ final class OutcomeRepair {
     private static final int MAX_LOOKUPS = 64;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    // While a ledger is down, the same operations wait for minutes. A round then asks only about the oldest ones, the
+    // recent ones and a rotating part of the others; see journal/stalled-ledgers.md.
+    private static final int OLDEST_COUNT = 128;
+    private static final long RECENT_NANOS = 5_000_000_000L;
+    /** Coprime to every count of replicas, so that the two rotations reach each replica for each operation. */
+    private static final int ROTATION_ROUNDS = 11;
+
     private final NodeRuntime runtime;
     private final int ledger;
     private final Executor executor;
@@ -34,6 +41,7 @@ final class OutcomeRepair {
     private final PeerLinks peers;
     private final List<NodeConfig> siblings;
     private long oldestPosition;
+    private long oldestSinceNanos;
     private boolean repairedOldest;
     private long intervalNanos;
     private long nextRoundNanos;
@@ -61,7 +69,10 @@ final class OutcomeRepair {
         return roundCount;
     }
 
-    /** Returns the number of rounds that followed one which left the oldest operation undecided. */
+    /**
+     * Returns the number of rounds that followed one which left the oldest operation undecided. A whole rotation of
+     * partial rounds counts as one.
+     */
     long getRepeatedRoundCount() {
         return repeatedRoundCount;
     }
@@ -73,6 +84,7 @@ final class OutcomeRepair {
         }
         if (oldest.position != oldestPosition) {
             oldestPosition = oldest.position;
+            oldestSinceNanos = nowNanos;
             // While the relay makes progress, however late, a second exchange would only add to the load.
             boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
             nextRoundNanos = Math.max(
@@ -86,8 +98,10 @@ final class OutcomeRepair {
             boolean isRepeated = intervalNanos != 0;
             intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
             nextRoundNanos = nowNanos + intervalNanos;
-            requestOutcomes(oldest, isRepeated, nowNanos);
-            repeatedRoundCount += isRepeated ? 1 : 0;
+            boolean isPartial =
+                    oldestSinceNanos + RECENT_NANOS < nowNanos && executor.graph.getUndecidedCount() > OLDEST_COUNT;
+            requestOutcomes(oldest, isRepeated, isPartial, nowNanos);
+            repeatedRoundCount += isRepeated && (!isPartial || roundCount % ROTATION_ROUNDS == 0) ? 1 : 0;
         }
         return Math.max(nextRoundNanos, oldest.repairNanos);
     }
@@ -133,11 +147,18 @@ final class OutcomeRepair {
         return Math.max(MIN_INTERVAL_NANOS, executor.graph.getUndecidedCount() * 20_000L);
     }
 
-    private void requestOutcomes(Decision oldest, boolean isRepeated, long nowNanos) {
+    private void requestOutcomes(Decision oldest, boolean isRepeated, boolean isPartial, long nowNanos) {
         var requests = new TreeMap<Integer, Request>();
+        int rank = 0;
         for (Decision decision = oldest;
                 decision != null && decision.repairNanos <= nowNanos;
                 decision = executor.graph.getNewer(decision)) {
+            if (isPartial
+                    && rank++ >= OLDEST_COUNT
+                    && decision.repairNanos + RECENT_NANOS < nowNanos
+                    && (decision.position + roundCount) % ROTATION_ROUNDS != 0) {
+                continue;
+            }
             boolean asksParticipants = isRepeated && decision.repairNanos + DELAY_NANOS <= nowNanos;
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);

@@ -17,6 +17,7 @@ final class ResourceSampler {
     static final int INTERVAL_COUNT = 10;
 
     private static final int FINAL_SAMPLE_COUNT = 3;
+    private static final int MAX_METRIC_ATTEMPTS = 10;
     private static final double MEBIBYTE = 1 << 20;
 
     /** waitingCount is the highest of any replica, and the memory figures are sums over the nodes. */
@@ -87,7 +88,18 @@ final class ResourceSampler {
     private DoubleStream readReplicaMetric(String name) {
         return nodes.stream()
                 .filter(node -> node.role().hostsReplicas())
-                .flatMapToDouble(node -> cluster.readMetric(node, name));
+                .flatMapToDouble(node -> DoubleStream.of(readRequiredMetric(node, name)));
+    }
+
+    /** A sum that silently lacked a node would distort the growth. */
+    private double[] readRequiredMetric(NodeConfig node, String name) {
+        for (int attempt = 0; attempt < MAX_METRIC_ATTEMPTS; attempt++) {
+            double[] values = cluster.readMetric(node, name).toArray();
+            if (values.length > 0) {
+                return values;
+            }
+        }
+        throw new IllegalStateException("node " + node.id() + " does not report metric=" + name);
     }
 
     /** Uses java.io.File, which tolerates the files that are deleted meanwhile. */
