@@ -1,13 +1,13 @@
 package com.hexmoor.server.graph;
 
 import static com.hexmoor.server.graph.IdAllocator.NONE;
-import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,10 @@ public final class DependencyGraph {
     private final Listener listener;
     private final boolean publishesReads;
     private final int poolIndexBits;
+
+    /** The sums of each pool; empty on a relay. */
+    private final PendingSums[] poolSums;
+
     private final DecisionTable decisions = new DecisionTable();
     private final OperationLog log = decisions.log;
     private final IntArrayList readyIds = new IntArrayList();
@@ -48,9 +52,11 @@ public final class DependencyGraph {
 
     private long nextRescanNanos;
 
-    /** The pools must have no entries yet. */
+    /** The pools must have no entries yet, and either all or none have {@link PendingSums}. */
     public DependencyGraph(List<QueuePool> pools, boolean publishesReads, Listener listener) {
         this.pools = pools.toArray(QueuePool[]::new);
+        poolSums =
+                pools.stream().map(pool -> pool.sums).filter(Objects::nonNull).toArray(PendingSums[]::new);
         this.publishesReads = publishesReads;
         this.listener = listener;
         poolIndexBits = Integer.SIZE - Integer.numberOfLeadingZeros(pools.size() - 1);
@@ -185,6 +191,7 @@ public final class DependencyGraph {
                 advanceDirtyQueues(pool);
             }
         } while (!readyIds.isEmpty());
+        log.compactIfSparse();
     }
 
     /** Like {@link #drain}; workers resolve the entries that are decided at once, if there are minEntryCount. */
@@ -298,7 +305,7 @@ public final class DependencyGraph {
     }
 
     private PendingSums getSums(int unorderedHandle) {
-        return requireNonNull(getPool(~unorderedHandle).sums);
+        return poolSums[~unorderedHandle & ((1 << poolIndexBits) - 1)];
     }
 
     private void decideLoggedChecks(int index, boolean committed) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * The undecided operations in order of creation, in flat arrays with a chained hash index by position. Removing an
  * operation only clears its position, and a full log is compacted, so all memory is written sequentially. An index is
- * valid until the next {@link #appendOperation}.
+ * valid until the next {@link #appendOperation} or {@link #compactIfSparse}.
  */
 final class OperationLog {
     /** Both arrays of operations have this many elements for each. */
@@ -22,10 +22,11 @@ final class OperationLog {
     // In ints.
     private static final int NEXT_IN_BUCKET = 0;
     private static final int DECISION_ID = 1;
-    private static final int CHECK_LIMIT = 2;
+    private static final int FIRST_CHECK = 2;
     private static final int SHAPE = 3;
 
     private static final int MIN_CAPACITY = 16;
+    private static final int MIN_SPARSE_COUNT = 256;
 
     /** No operation before this index has an unordered leg. */
     int firstUnorderedIndex = 1;
@@ -37,7 +38,7 @@ final class OperationLog {
     /** The operations' passed checks in the same order, each as its amount and then (handle << 8 | rank). */
     private long[] checks = new long[2 * MIN_CAPACITY];
 
-    // Index NONE is never used, and has no checks.
+    // Index NONE is never used.
     private int firstIndex = 1;
     private int limitIndex = 1;
     private int checkCount;
@@ -89,11 +90,20 @@ final class OperationLog {
         longs[offset + REPAIR_NANOS] = repairNanos;
         longs[offset + PARTICIPANTS] = packedParticipants;
         ints[offset + DECISION_ID] = NONE;
-        ints[offset + CHECK_LIMIT] = checkCount;
+        ints[offset + FIRST_CHECK] = checkCount;
         ints[offset + SHAPE] = shape;
         addToBucket(index);
         operationCount++;
         return index;
+    }
+
+    /** Compacts while that is cheap, which keeps the part of the arrays that is in use small enough for the cache. */
+    void compactIfSparse() {
+        if (limitIndex > 32 * operationCount
+                && 8 * STRIDE * limitIndex > longs.length
+                && limitIndex > MIN_SPARSE_COUNT) {
+            compactOperations();
+        }
     }
 
     /** Adds a check to the newest operation. */
@@ -104,7 +114,6 @@ final class OperationLog {
         }
         checks[2 * check] = amount;
         checks[2 * check + 1] = (long) handle << Byte.SIZE | rank;
-        ints[(limitIndex - 1) * STRIDE + CHECK_LIMIT] = check + 1;
     }
 
     void removeOperation(int index) {
@@ -141,11 +150,11 @@ final class OperationLog {
     }
 
     int getFirstCheck(int index) {
-        return getCheckLimit(index - 1);
+        return ints[index * STRIDE + FIRST_CHECK];
     }
 
     int getCheckLimit(int index) {
-        return ints[index * STRIDE + CHECK_LIMIT];
+        return index + 1 == limitIndex ? checkCount : getFirstCheck(index + 1);
     }
 
     long getAmount(int check) {
@@ -184,23 +193,22 @@ final class OperationLog {
     private void compactOperations() {
         int target = 1;
         int orderedCount = 0;
-        checkCount = 0;
-        for (int index = firstIndex, check = getFirstCheck(index); index < limitIndex; index++) {
-            int checkLimit = getCheckLimit(index);
-            if (getPosition(index) != 0) {
-                for (; check < checkLimit; check++) {
-                    checks[2 * checkCount] = checks[2 * check];
-                    checks[2 * checkCount++ + 1] = checks[2 * check + 1];
-                }
-                for (int field = 0; field < STRIDE; field++) {
-                    longs[target * STRIDE + field] = longs[index * STRIDE + field];
-                    ints[target * STRIDE + field] = ints[index * STRIDE + field];
-                }
-                ints[target++ * STRIDE + CHECK_LIMIT] = checkCount;
-                orderedCount += index < firstUnorderedIndex ? 1 : 0;
+        int targetCheck = 0;
+        for (int index = findOldest(); index != NONE; index = findNewer(index)) {
+            int firstCheck = getFirstCheck(index);
+            int count = getCheckLimit(index) - firstCheck;
+            for (int field = 0; field < 2 * count; field++) {
+                checks[2 * targetCheck + field] = checks[2 * firstCheck + field];
             }
-            check = checkLimit;
+            for (int field = 0; field < STRIDE; field++) {
+                longs[target * STRIDE + field] = longs[index * STRIDE + field];
+                ints[target * STRIDE + field] = ints[index * STRIDE + field];
+            }
+            ints[target++ * STRIDE + FIRST_CHECK] = targetCheck;
+            targetCheck += count;
+            orderedCount += index < firstUnorderedIndex ? 1 : 0;
         }
+        checkCount = targetCheck;
         firstIndex = 1;
         limitIndex = target;
         firstUnorderedIndex = 1 + orderedCount;

@@ -28,8 +28,9 @@ public final class PendingSums extends Padded {
     }
 
     // A record. Record NONE stays 0, so that evaluation needs no branch on the tag.
-    private static final int DEBITS = 0;
-    private static final int CREDITS = 1;
+    // The sign bit of an amount selects its sum.
+    private static final int CREDITS = 0;
+    private static final int DEBITS = 1;
     /** The queue's id in the high half, and the number of unordered legs in the low half. */
     private static final int STATE = 2;
 
@@ -112,6 +113,10 @@ public final class PendingSums extends Padded {
         if ((records[offset + STATE] >>> 32 | (debits | credits) >>> 60) == 0 && low <= high && !pool.exactOnly) {
             return LegRead.evaluate(low, high, minimum, maximum, code);
         }
+        AccountQueue queue = findQueue(tag);
+        if (queue != null && (debits | credits) == 0) {
+            return queue.evaluate(minimum, maximum, code);
+        }
         return evaluateBounds(tag, balance, debits, credits, minimum, maximum, code);
     }
 
@@ -119,15 +124,13 @@ public final class PendingSums extends Padded {
     public int addPassedLeg(int tag, long balance, long position, int rank, long amount) {
         long state = records[tag * STRIDE + STATE];
         if (state >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
-            AccountQueue queue = getOrCreateQueue(tag, balance);
-            if (!queue.acceptsUnorderedLegs() || (int) state >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
-                return queue.append(position, amount, rank, Entry.SETTLED, 0, 0);
+            int entryHandle = addLegToQueue(tag, balance, position, rank, amount);
+            if (entryHandle != NONE) {
+                return entryHandle;
             }
-            queue.addUnordered(amount);
         }
         int offset = tag * STRIDE;
-        records[offset + DEBITS] += Math.min(amount, 0);
-        records[offset + CREDITS] += Math.max(amount, 0);
+        records[offset + (int) (amount >>> 63)] += amount;
         records[offset + STATE] = state + 1;
         return pool.getUnorderedHandle(tag);
     }
@@ -182,6 +185,16 @@ public final class PendingSums extends Padded {
         decidedCount = 0;
     }
 
+    /** Returns the handle of a new entry, or NONE if the leg may stay unordered. */
+    private int addLegToQueue(int tag, long balance, long position, int rank, long amount) {
+        AccountQueue queue = getOrCreateQueue(tag, balance);
+        if (!queue.acceptsUnorderedLegs() || queue.unorderedCount >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
+            return queue.append(position, amount, rank, Entry.SETTLED, 0, 0);
+        }
+        queue.addUnordered(amount);
+        return NONE;
+    }
+
     private void resolveLeg(int tag, long slot, long amount, boolean committed) {
         long state = subtractLeg(tag, amount);
         if (state >>> 32 != NONE) {
@@ -200,8 +213,7 @@ public final class PendingSums extends Padded {
     /** Returns the record's new state. */
     private long subtractLeg(int tag, long amount) {
         int offset = tag * STRIDE;
-        records[offset + DEBITS] -= Math.min(amount, 0);
-        records[offset + CREDITS] -= Math.max(amount, 0);
+        records[offset + (int) (amount >>> 63)] -= amount;
         return --records[offset + STATE];
     }
 

@@ -27,9 +27,10 @@ final class TableScan {
         return snapshots.isEmpty();
     }
 
-    /** Like {@link #advance}, with slotBudget for each shard. The visitors must accept any thread. */
+    /** Like {@link #advance}, in all shards at once. The visitors must accept any thread. */
     boolean advanceOnWorkers(WorkerPool workers, int slotBudget) {
-        workers.runAll(snapshots.size(), index -> snapshots.get(index).advance(slotBudget));
+        int shardBudget = Math.ceilDiv(slotBudget, snapshots.size());
+        workers.runAll(snapshots.size(), index -> snapshots.get(index).advance(shardBudget));
         return snapshots.stream().allMatch(AccountTable.Snapshot::isComplete);
     }
 }

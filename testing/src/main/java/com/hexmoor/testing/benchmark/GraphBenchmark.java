@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Measures queueing and resolving a batch on one core, with arrays in place of the account table. Every transfer has two
+ * Measures queueing and resolving a batch on one core, with an array in place of the account table. Every transfer has two
  * legs and stays undecided until the whole batch is queued, as if each also waited for another ledger. As in a replica,
  * an account has a tag only while it has undecided legs, a transfer whose checks pass is answered by the relay's merged
  * read and any other by the other ledger's reads, and the graph is drained once for each group of inputs.
@@ -34,8 +34,10 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);
     private final DependencyGraph graph = new DependencyGraph(List.of(pool), false, this);
-    private final int[] tags;
-    private final long[] balances;
+
+    /** Each account's balance and then its tag, adjacent as in the account table. */
+    private final long[] records;
+
     private long position;
     private long decidedCount;
     private long committedCount;
@@ -44,9 +46,8 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     long prefetchSum;
 
     private GraphBenchmark(int accountCount, long balance) {
-        tags = new int[accountCount];
-        balances = new long[accountCount];
-        Arrays.fill(balances, balance);
+        records = new long[2 * accountCount];
+        Arrays.setAll(records, index -> index % 2 == 0 ? balance : 0);
     }
 
     public static void main(String[] arguments) {
@@ -65,8 +66,8 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     @Override
     public void onEmpty(AccountQueue queue) {
-        balances[(int) queue.getAccount()] = queue.getBalance();
-        tags[(int) queue.getAccount()] = sums.releaseQueue(queue);
+        records[2 * (int) queue.getAccount()] = queue.getBalance();
+        records[2 * (int) queue.getAccount() + 1] = sums.releaseQueue(queue);
     }
 
     @Override
@@ -74,7 +75,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     @Override
     public long getBalance(long account) {
-        return balances[(int) account];
+        return records[2 * (int) account];
     }
 
     @Override
@@ -89,19 +90,19 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     @Override
     public void addToBalance(long slot, long amount) {
-        balances[(int) slot] += amount;
+        records[2 * (int) slot] += amount;
     }
 
     @Override
     public void clearTag(long slot) {
-        tags[(int) slot] = 0;
+        records[2 * (int) slot + 1] = 0;
     }
 
     private void measure(String name, int batchSize) {
         var random = new SplittableRandom(1);
-        int[] payers = random.ints(batchSize, 0, balances.length).toArray();
+        int[] payers = random.ints(batchSize, 0, records.length / 2).toArray();
         long[] amounts = random.longs(batchSize, 1, 100).toArray();
-        long[] expectedBalances = balances.clone();
+        long[] expectedRecords = records.clone();
         var batchNanos = new long[TOTAL_TRANSFERS / batchSize];
         for (int batch = 0; batch < batchNanos.length; batch++) {
             long startNanos = System.nanoTime();
@@ -112,9 +113,9 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
                 addRemoteReads(first, first + DRAIN_INTERVAL);
             }
             batchNanos[batch] = System.nanoTime() - startNanos;
-            executeSerially(payers, amounts, expectedBalances);
+            executeSerially(payers, amounts, expectedRecords);
         }
-        if (!Arrays.equals(balances, expectedBalances)) {
+        if (!Arrays.equals(records, expectedRecords)) {
             throw new IllegalStateException("the balances differ from those of serial execution");
         }
         if (decidedCount != position) {
@@ -127,11 +128,11 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
                 batchSize, name, medianNanos / 1e6, medianNanos / 2.0 / batchSize, 100.0 * committedCount / position);
     }
 
-    private static void executeSerially(int[] payers, long[] amounts, long[] serialBalances) {
+    private static void executeSerially(int[] payers, long[] amounts, long[] serialRecords) {
         for (int index = 0; index < payers.length; index++) {
-            if (serialBalances[payers[index]] >= amounts[index]) {
-                serialBalances[payers[index]] -= amounts[index];
-                serialBalances[payers[index] ^ 1] += amounts[index];
+            if (serialRecords[2 * payers[index]] >= amounts[index]) {
+                serialRecords[2 * payers[index]] -= amounts[index];
+                serialRecords[2 * (payers[index] ^ 1)] += amounts[index];
             }
         }
     }
@@ -165,14 +166,14 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     /** A replica also loads the accounts of a group before it uses them. */
     private long loadAccount(int account) {
-        return tags[account] + balances[account];
+        return records[2 * account];
     }
 
     private int getOrCreateTag(int account) {
-        if (tags[account] == 0) {
-            tags[account] = sums.createTag(account);
+        if (records[2 * account + 1] == 0) {
+            records[2 * account + 1] = sums.createTag(account);
         }
-        return tags[account];
+        return (int) records[2 * account + 1];
     }
 
     private void addTransfer(int payer, int payee, long amount) {
@@ -194,23 +195,29 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private long evaluateLeg(int account, long amount) {
         return sums.evaluate(
-                tags[account], balances[account], 0, 0, getMinimum(amount), getMaximum(amount), getCode(amount));
+                (int) records[2 * account + 1],
+                records[2 * account],
+                0,
+                0,
+                getMinimum(amount),
+                getMaximum(amount),
+                getCode(amount));
     }
 
     private void addPassedLeg(int account, int rank, long amount) {
-        int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, rank, amount);
+        int handle = sums.addPassedLeg(getOrCreateTag(account), records[2 * account], position, rank, amount);
         graph.addPassedCheck(rank, handle, amount);
     }
 
     private void enqueueLeg(Decision decision, int account, int rank, long amount, long read) {
         if (read == LegRead.UNSETTLED) {
-            AccountQueue queue = sums.getOrCreateQueue(getOrCreateTag(account), balances[account]);
+            AccountQueue queue = sums.getOrCreateQueue(getOrCreateTag(account), records[2 * account]);
             int code = getCode(amount);
             graph.attach(decision, queue.append(position, amount, rank, code, getMinimum(amount), getMaximum(amount)));
             return;
         }
         if (read >= 0) {
-            int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, rank, amount);
+            int handle = sums.addPassedLeg(getOrCreateTag(account), records[2 * account], position, rank, amount);
             graph.attachCheck(decision, rank, handle, amount);
         }
         graph.addOwnRead(decision, rank, read);
