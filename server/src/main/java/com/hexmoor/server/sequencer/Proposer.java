@@ -24,9 +24,6 @@ final class Proposer {
     /** Bounds a segment's in-memory index when batches are tiny. */
     private static final int MAX_ENTRIES_PER_SEGMENT = 1 << 16;
 
-    /** Each multiple of this many uncommitted entries is one batch interval; 1 ms lasts up to a 16 ms commit latency. */
-    private static final int PIPELINE_DEPTH = 8;
-
     private final NodeRuntime runtime;
     private final Raft raft;
     private final SegmentLog log;
@@ -94,7 +91,7 @@ final class Proposer {
     long appendBatches(long nowNanos) {
         while (!pendingChunks.isEmpty()) {
             long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
-            long dueNanos = lastBatchNanos + batchIntervalNanos * Math.clamp(uncommittedCount / PIPELINE_DEPTH, 1, 10);
+            long dueNanos = lastBatchNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
             if (nowNanos < dueNanos && pendingBytes < maxBatchBytes) {
                 return dueNanos;
             }

@@ -24,6 +24,7 @@ final class Simulation {
     private final Scheduler scheduler;
     private final Supervisor supervisor;
     private final Workload workload;
+    private final TokenCheck tokenCheck;
 
     /** forcedScenario and settingOverrides replace what the seed draws. */
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
@@ -35,6 +36,7 @@ final class Simulation {
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
         workload = new Workload(context);
+        tokenCheck = new TokenCheck(context, workload.getAdmin());
     }
 
     Scheduler getScheduler() {
@@ -56,6 +58,7 @@ final class Simulation {
             // The cluster must also take new work, on state that went through recovery.
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
             requireFinished("a healed cluster takes new operations");
+            tokenCheck.requireRevocation();
             new FinalAudit(context, workload.getAdmin()).auditCluster();
         } finally {
             // A needless rebuild is reported first, because it is the likely cause of any later failure.
@@ -82,6 +85,9 @@ final class Simulation {
         }
         workload.scheduleTraffic((int) random.drawLogUniform(50, random.drawChance(0.1) ? 5000 : 1000), trafficNanos);
         new DurabilityCheck(context, supervisor).scheduleChecks(trafficNanos);
+        if (random.drawChance(0.2)) {
+            tokenCheck.startProbes(trafficNanos);
+        }
         if (scenario.isOutage()) {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
