@@ -59,7 +59,7 @@ final class FeedClient {
             case FeedProtocol.RESULTS -> {
                 ByteReader results = message.readSection();
                 if (relay == source) {
-                    replica.inbox.add(new Inbox.ResultsItem(results, results.getRemaining()));
+                    replica.queueResults(results);
                 } else {
                     replica.executor.applyResults(results);
                 }

@@ -19,6 +19,7 @@ import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -48,6 +49,10 @@ final class Replica implements ReplicaView {
     private final BalanceReader balances;
     private final List<AccountCapture> captures = new ArrayList<>();
     private final int maxUndecidedCount;
+
+    /** The results in the inbox that have not been applied ahead of their turn. */
+    private final ArrayDeque<ByteReader> queuedResults = new ArrayDeque<>();
+
     private final int maxUnsettledPerAccount;
     private final long maxUnwrittenBytes;
 
@@ -116,6 +121,12 @@ final class Replica implements ReplicaView {
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
+    }
+
+    /** Queues results behind the slices that they may refer to. */
+    void queueResults(ByteReader results) {
+        inbox.add(new Inbox.ResultsItem(results, results.getRemaining()));
+        queuedResults.add(results);
     }
 
     void onFetchPosition(Link link) {
@@ -217,6 +228,12 @@ final class Replica implements ReplicaView {
 
     private long executeInput(long nowNanos, boolean diskFull) {
         for (int executedBytes = 0; isRecovering() || !inbox.isEmpty(); ) {
+            // The results that would lift the cap wait behind slices. They also keep their turn, for those slices.
+            while (executor.graph.getUndecidedCount() > maxUndecidedCount && !queuedResults.isEmpty()) {
+                ByteReader results = queuedResults.remove();
+                executor.applyResults(
+                        new ByteReader().wrap(results.getArray(), results.getOffset(), results.getRemaining()));
+            }
             // The cap on undecided operations cannot deadlock: every participant has executed the oldest one.
             if (diskFull
                     || idIndex.isBacklogged()
@@ -252,7 +269,12 @@ final class Replica implements ReplicaView {
                 executor.decider.repairNanos = nowNanos;
                 executor.executeRecords(records.bytes(), records.offset(), records.getByteCount(), -1);
             }
-            case Inbox.ResultsItem results -> executor.applyResults(results.results());
+            case Inbox.ResultsItem results -> {
+                if (results.results().equals(queuedResults.peek())) {
+                    queuedResults.remove();
+                }
+                executor.applyResults(results.results());
+            }
             case Inbox.BalancesItem reads -> balances.read(reads.request());
         }
         return item.getByteCount();
