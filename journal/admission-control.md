@@ -67,6 +67,32 @@ Closed-loop runs before and after the last row gave 607,000 and 444,000/s. The g
 established. What remains is a dip of several seconds after a sudden burst. Its likely cause is that replicas fall out
 of their relay's batch window and catch up on the slower repair path; I did not confirm that.
 
+## Twice capacity, and a cold start
+
+Twelve nodes shared four cores (4 ledgers, 2 gateways, 200,000 accounts, `clearing`, tmpfs, results not verified), and
+`bench` had four others. The machine's load average was about 40. Each row is one run of 8 to 10 s on a warm cluster.
+
+| Offered | Acknowledged/s | Note |
+|---|---|---|
+| 250,000 | 250,000 | p99 14 ms |
+| Closed loop | 521,000 | p99 63 ms |
+| 500,000 | 411,000 | The rest refused; no timeout |
+| 800,000 | 356,000 | The same |
+| 1,000,000, on another cluster for 20 s | 335,000 | The same; its closed loop gave 447,000 |
+
+Capacity is therefore between 250,000 and about 410,000/s, and twice that keeps at least 85%. Against the closed loop,
+the last two rows are 68% and 75%. Refusing costs the gateways CPU, which they share with the replicas here.
+
+A cold start at 300,000/s acknowledged 0 to 43,000/s for 10 to 12 s, with gaps up to 1.8 s and no timeout, and then rose
+by itself. At 600,000/s it also recovered each time, but three of four runs had timeouts (14,000 to 966,000). The JIT
+compilers took about half of the four cores, which left each node thread 10 to 25% of a core. A gateway could then not
+even refuse at the offered rate.
+
+We guessed that the grace second queued too much. A limit of one second of the gateway's recent throughput, applied while
+a stage was above its target, did not help: 46,000/s over the first 16 s against 72,000/s without it, in one run each. It
+also refused work after a pause of the gateway, and was not kept. Compiling the hot paths before a node reports ready is
+the remaining option, and is not built.
+
 ## Tracking cost
 
 Each chunk has two parallel arrays, of 12 bytes per operation. A ring of slots would be cheaper, but one operation that

@@ -22,6 +22,9 @@ coverage of the node packages, and read what was never reached.
 | A chain link omits its correction | First at seed 26 | A replica rebuilds; serial equivalence |
 | Bounds wrap at 64 bits | First at seed 21 | Serial equivalence |
 | The log is truncated on one replica's report | 0 of 500, then 3 of 25 `TWO_REPLICAS_LOST` seeds | A healed cluster finishes every operation |
+| Batch time is the leader's own clock | 23 of 300 | One wrong clock does not move batch time |
+| A follower commits without the leader's fsync | 20 of 300 | Durable on a majority; reads never go backwards |
+| A leader answers reads without waiting for what a follower has committed | 0 of 300 | Only `SequencerCommitTest` catches it |
 | A leader commits an entry of an earlier term by counting copies | 0 of 500 | Only `SequencerFailoverTest` catches it |
 
 ## What the survivors changed
@@ -54,19 +57,29 @@ The checker's own first failure was its mistake: an account opening may repeat a
 
 Over at most 2,500 seeds, line coverage was 99% in `graph` and `raft`, 98% in `relay`, 97% in `query`, 96% in
 `sequencer`, 95% in `storage`, 93% in `ledger` and 90% in `gateway`. The largest gaps are limits of many megabytes, the
-splitting of account tables, and token scopes and revocation.
+splitting of account tables, and at that time token scopes and revocation.
 
 ## 114,000 seeds
 
 With the node code of `e3107bc`, 114,000 seeds gave no wrong answer and no lost result. Six missed a progress deadline:
-122823, 126228, 652305, 657677, 902961 and 957032. In the three that we replayed, clients were still being refused with
-"the sequencer receives more operations than it can store". An earlier case of this came from a drawn batch limit of
-208 bytes; we have not confirmed that cause for these, and they remain open.
+122823, 126228, 652305, 657677, 902961 and 957032. All six had one cause, and it was not the small batch limit that we
+had suspected.
+
+A segment starts with a snapshot, which lists up to 512 unconfirmed chunks for each gateway. Under a backlog the snapshot
+outgrew the segment size, so every batch started a new segment with a new snapshot. Seed 126228 wrote about 4 KB of log
+for each operation, against 80 bytes afterwards. The slower log kept the backlog, and the backlog kept the snapshot large. The refusals
+were admission control doing its job. A segment is now at least eight times as long as its snapshot. With only that
+change, all six seeds pass at that commit. The scripted case wrote 15.7 MB for 460 KB of chunks without it.
+
+Seed 2002597 at `2ade69d` executed 40 operations a second. Its relay window of 64 positions looked guilty, as in the
+earlier seeds, but it also failed with `--set relay_window_positions=4096`, and passed only with a higher
+`max_undecided_operations`. A replica at that limit stopped reading its inbox, which also held the results that would
+have lifted the limit, so every step waited 300 ms for direct repair. Those results now also run ahead of their turn.
 
 ## Options not taken
 
 | Option | Why not |
 |---|---|
 | Drop, duplicate and reorder single messages | Links are TCP. Code that tolerated a gap in a stream would be dead code. |
-| A list of failing seeds as regression tests | Any change to a node shifts the random draws, so the seed soon tests something else. |
+| Only a list of failing seeds as regression tests | Any change to a node shifts the random draws, so the seed soon tests something else. Each cause also has a scripted test. |
 | Wall-clock intervals and a linearizability search in the checker | Every answer carries a position, so the highest position seen before a call gives the real-time order without a clock or a search. |
