@@ -12,12 +12,14 @@ report `refused` for one that may be in the log. It must also handle a million o
 | State of an operation | One byte in its batch: in flight, done, may have been sequenced. The future API is a listener on the same batches. | An object for each operation |
 | Memory of waiting transfers | The budget is released for each operation, and a batch is compacted once three quarters are done. | Releasing whole batches: one waiting transfer in each would block the client |
 | Order across gateways | One connection at a time; resend everything unanswered in order. Each gateway keeps its stream's order, so the first occurrences in the log are in order, and the others are duplicates. | Spreading operations over gateways |
-| Order after a refusal | Only `sequencer_unavailable` holds new operations back. | Holding them after any refusal: one unavailable ledger would stop the client's other transfers |
+| Order after a refusal | The gateway fences the refusal's cause on the connection. The client sends `RESUME`, waits one round trip for every refusal, and resends in order. | Holding new operations in the client: those already sent still overtake, and one unavailable ledger would stop the others. Queueing in the gateway: it needs the client's whole window of memory, and the client could not fail over on a refusal. |
 | A paused gateway | A ping after 100 ms of silence, and failover at 750 ms, counted in ticks so that the client's own pause counts once. | A timeout on results: a transfer may rightly wait for long |
 | A paused gateway at connect | Start the next gateway's handshake too; the first to finish wins. | A short connect timeout, which a cold JVM's first TLS handshake can exceed |
 
-The remaining gap in the order: an operation that was refused and retried follows any later one that the gateway had
-accepted meanwhile. Closing it needs the gateway to refuse the later ones too.
+A fence makes a retry go-back-N, so we expected it to slow bulk loads under shedding. Opening 15 million accounts on eight
+ledgers (six cores, a 64 MiB window) took 18.5, 19.9, 20.8, 21.2 and 24.4 s with fences, and 20.6 and 20.9 s without. It
+doubled the refusals, from 21-28 million to 34-55 million, but the ledgers stayed busy. Lifting a fence when the first
+refused operation returns was dropped on paper: a later refusal may still be on its way, and a new operation would pass it.
 
 ## Measurements
 
