@@ -12,7 +12,7 @@ higher at 100,000. A replica with one worker ran 0.89 million transfers/s under 
 million under the parallel collector, because reference stores between pooled objects pay write barriers. FX was about
 40% of its time.
 
-## Attempts
+## First layout: records linked by id
 
 | Change | Effect |
 |---|---|
@@ -25,10 +25,10 @@ million under the parallel collector, because reference stores between pooled ob
 
 The profiles are single runs on a busy machine.
 
-Flat `long[]` slabs were not built. By field count they would be about half the size of the present objects, which
+Flat `long[]` slabs were not built at this stage. By field count they would be about half the size of the present objects, which
 matters only once a batch outgrows the cache, and they would turn every field access into offset arithmetic.
 
-## Results
+### Results
 
 `bin/benchmark GraphBenchmark`, with half the default transfer count, on four pinned cores of an otherwise idle AMD EPYC
 virtual machine with the parallel collector. Figures are ns per leg, the median of three runs, before and after.
@@ -43,9 +43,78 @@ The benchmark changed along the way, and both columns use its final form: an acc
 entries, and the graph is drained every 128 inputs, as in a replica. The first row of the attempts used the earlier
 form, with permanent queues and a drain for each transfer.
 
-**The aim is not met.** 10,000 transfers take 1.35 ms on one pair and 1.96 ms spread; single runs on another machine
-reached 0.83 and 1.08 ms. The cost per leg at 100,000 is 1.1-1.2 times that at 1,000 on one pair, but 2.5 times when
+That missed the aim. 10,000 transfers took 1.35 ms on one pair and 1.96 ms spread; single runs on another machine
+reached 0.83 and 1.08 ms. The cost per leg at 100,000 was 1.1-1.2 times that at 1,000 on one pair, but 2.5 times when
 spread.
+
+## Second layout: sums and a log
+
+### Roofline
+
+A leg needs two comparisons and an addition when it is queued, and two additions when it is resolved. With bounds checks
+and the lookup by position, that is about 100 instructions, or 10 ns. The linked records took 70 to 100 ns, with a flat
+profile: a decision, two entries and up to two queues, about 400 B, were written for each transfer and read once.
+
+### Design
+
+Almost none of that order is ever used. A leg that has passed its check affects later checks only through the bounds.
+
+- An account with undecided legs has a 32 B record: the sum of debits, the sum of credits, a count and its number. The
+  balance stays in the table. Record 0 is all zeros, so evaluation does not branch on whether there is a record.
+- An operation whose own checks all passed is 48 B in an append-only log, plus 16 B a leg. The relay's merged read decides
+  it there. It gets a `Decision` only if a remote failure, a duplicate, a repair or a checkpoint asks for one, and its
+  legs stay in the sums even then.
+- An account gets a queue only for an unsettled check, a waiting balance read, or an amount above 2^40. The summed legs
+  count as preceding all entries, so new legs are summed again as soon as nothing in the queue reads the balance.
+- A chain must list every earlier leg. When one starts, a scan of the log turns that account's summed legs into entries.
+  Operations that are 16,384 behind the newest are all converted, so that a stalled ledger's backlog is scanned once.
+
+Two alternatives were rejected on paper. Converting every summed leg at the first read or unsettled check would happen in
+every slice, because the workloads read busy accounts. A ring instead of a compacted log would grow without limit behind
+one stalled operation.
+
+### Attempts
+
+These are single runs on a busy machine whose speed alternates between two levels, 1.6 times apart. Compared figures are
+from the same level.
+
+| Change | Effect |
+|---|---|
+| Sums and the log | 10,000 spread transfers: 1.9 to 1.2 ms. One funded pair: 1.0 to 0.9 ms. Nearly empty pair: 2.5 to 3.0 ms. |
+| The benchmark loads a group's accounts first, as a replica does | 100,000 spread: 26-37 ms to 14-26 ms. This is account lookup, which the aim excludes. |
+| Entries hold their interval and their decision's id; a leg is two adjacent longs | 10,000 spread: 0.78 to 0.69 ms. Nearly empty pair: no change. |
+| Removing the prefetch of decided entries, because entries had become rare | Failed. On `tight-makers` they are not rare, and a replica fell from 1.14 to 0.88 million/s. Restored. |
+| The passed legs of a transfer that has an unsettled check are summed too | With the restored prefetch, `tight-makers`: 0.97 million/s before the redesign, 1.46 after |
+| The log is compacted early, while it is nearly empty | 10,000 spread: 0.77 to 0.67 ms. 100,000: 12.6 to 9.8 ms. |
+| The sign bit selects the sum; the log stores first checks instead of limits; the benchmark keeps a balance and its tag adjacent | Together 4% |
+| A decision remembers its index in the log | Nothing; removed |
+| Larger inlining limits; no loop unrolling or predication | Nothing |
+
+### Results
+
+`bin/benchmark GraphBenchmark`, before and after alternately, in ms: the median and range. The benchmark now follows a
+replica's path, in which a transfer whose checks pass gets the merged read; before, every transfer got separate reads. It
+also checks the balances against serial execution.
+
+Four runs each on a busy machine:
+
+| Transfers | Spread over accounts | One funded pair | One nearly empty pair |
+|---|---|---|---|
+| 1,000 | 0.109 to 0.063 (0.059-0.117) | 0.093 to 0.054 (0.052-0.099) | 0.127 to 0.174 (0.153-0.301) |
+| 10,000 | 1.29 to 0.67 (0.64-0.96) | 0.99 to 0.61 (0.51-0.76) | 1.55 to 1.86 (1.74-2.35) |
+| 100,000 | 37.9 to 12.7 (10.9-17.4) | 10.6 to 5.5 (5.3-7.0) | 17.1 to 21.0 (20.1-22.4) |
+
+Three runs each on an idle machine, which stayed at the slower level, without the early compaction and the 4% after it:
+
+| Transfers | Spread over accounts | One funded pair | One nearly empty pair |
+|---|---|---|---|
+| 1,000 | 0.161 to 0.097 | 0.136 to 0.085 | 0.187 to 0.216 |
+| 10,000 | 1.93 to 1.14 (1.05-1.59) | 1.46 to 0.90 (0.86-1.32) | 2.20 to 2.43 |
+| 100,000 | 42.5 to 20.1 (16.1-23.2) | 14.8 to 9.4 | 21.8 to 25.9 |
+
+The nearly empty pair got slower, and misses the aim. There every debit is unsettled, so each transfer has a decision and two
+entries, and the cursor evaluates it again; the profile is flat. A whole replica on `tight-makers` ran 1.16-1.80
+million transfers/s before and 1.12-2.09 after, in three alternating runs on a busy machine, so no change is shown.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ it directly. Only the rest get queue entries. Amounts that are certain to fail a
 overdraft would leave all later debits of a market maker unproven. A round with an open or an update evaluates its
 checks on the node thread.
 
-## Attempts
+## First attempts
 
 Millions of transfers/s with four workers, on `clearing`. Rows are comparable only within themselves, because the same
 machine type varies by a factor of two.
@@ -35,7 +35,7 @@ Longer rounds gained nothing, so the barriers were the wrong suspect. Profiles s
 inline CPU time. The likely cause is false sharing: the workers' readers, counters and scratch bounds were adjacent in
 the heap, and each reader's reference store marked the same line of the collector's card table.
 
-## Results
+### Results
 
 `bin/benchmark ReplicaBenchmark DIRECTORY WORKERS clearing 40 30000000 SLICE 12 adaptive_workers=off`, on tmpfs and four
 pinned cores of an otherwise idle AMD EPYC virtual machine. "No FX" uses `clearing 1 10000000`, and slices of 1,000 add
@@ -54,19 +54,96 @@ both slice sizes.
 on the same transfers: 2.14 million/s (1.94-2.25). It writes no history, keeps ids in memory and waits for no other
 ledger. One worker does all of that at 80-95% of its rate.
 
-**One worker meets the aim, and four do not.** Checks are decoded on one core, evaluated on a second and, for FX,
+One worker met the aim, and four did not. Checks were decoded on one core, evaluated on a second and, for FX,
 decided on a third, and the background threads for the history and the id index share the four cores. Parsing the
-slice, creating decisions and publishing outcomes remain serial.
+slice, creating decisions and publishing outcomes were serial.
+
+## Flat plans and short rounds
+
+### Roofline
+
+An operation needs one cache miss for its id and about 1.2 for its accounts. At 150 ns a miss and ten in flight, that is
+35 ns. About 600 instructions take 70 ns. The replica took 650 ns on a busy machine and 560 ns on an idle one.
+
+The virtual cores are hardware threads whose siblings other tenants use: eight independent instructions took 0.5 to
+0.8 ns. A cache line took 50 to 90 ns between two cores, or 240 ns between others. Waking a parked thread cost the waker
+about 13 us.
+
+### Attempts
+
+Figures are ns per operation, from timers around each pass, in single runs on a busy machine. Rows marked * alternate
+both variants from slice to slice in one process and compare medians or sums, which resolves 2%.
+
+| Change | Effect |
+|---|---|
+| Plans in primitive arrays, one account lookup per check, [sums instead of queues](graph-layout.md), and results encoded by the workers | Measured together. One worker: 1.4-1.6 to 2.3-2.8 million/s. Four: 1.35 to 1.7-2.5. |
+| Workers poll for 250 us instead of 30, and yield after 10 | Wakeups had been 9% of the node thread's samples. Not timed alone. |
+| The caller wakes one worker, which wakes the others | The caller starts a pass after 5-13 us instead of 40. Its share is taken over more often, so the pass gains little. |
+| Lines that another core used are fetched in bulk, by a fill or one load per line | Rounds of 4,000: parsing 40 to 21, decoding 78 to 56. Rounds of 1,024*: 3%. |
+| The node thread fetches a plan's lines in bulk* | 3% |
+| Accounts are loaded again before they are applied* | 7% |
+| Outcomes of decided FX are stored in the history by a loop of their own | Decoding results: 27 to 19 |
+| A shard is a range of the table's Fibonacci hash, instead of a random choice | Account lookup with four shards, inline: 105 to 58, the same as with one shard |
+| 256 operations a plan instead of 1,024* | 4%. 128 is 8% slower than 256, and 512 is equal. |
+| Checkpoints scan all shards at once, and load each segment sequentially first | Not timed alone |
+| Inline plans of 64, 256 or 512 operations instead of 128* | Nothing; 512 is 2% slower |
+| Prefetching only the record's own lines* | Nothing |
+| Segments 70 times larger, to save the miss on the array's length | Within the noise |
+| Unrolled planning and execution of two-leg transfers* | 3%. Not kept, because it repeats the logic. |
+| The node thread's part of a round overlaps the next round's decoding* | 5%. Not kept, because it doubles the plans and lets the graph leave the node thread. |
+
+A pipeline that decodes and claims ids on other threads was estimated from the timers and not built. It leaves 220 ns on
+the node thread, which is no better than the passes.
+
+### Results
+
+`bin/benchmark ReplicaBenchmark DIRECTORY WORKERS clearing 40 30000000 4000 12 adaptive_workers=off`, on eight cores of an
+idle machine, before and after alternately. Figures are millions of transfers/s: the median and range of three runs. The
+state hash is the same in all. "After" also has changes to the id index's disk reads, and lacks the early compaction of the
+graph's log.
+
+| | One worker | Four workers | Ratio |
+|---|---|---|---|
+| Before | 1.78 (1.77-1.80) | 2.43 (1.88-2.81) | 1.4 |
+| After | 2.10 (1.99-2.18) | 3.85 (3.47-3.97) | 1.8 |
+| After, the last 6 million transfers | 2.31 (2.08-2.34) | 4.30 (3.76-4.55) | 1.9 |
+| After, the median slice | 1.75 ms | 0.90 ms | 1.9 |
+
+On four cores of a busy machine, with `adaptive_workers` on, four workers went from 1.89 (1.21-2.21) to 2.46 (2.34-2.55).
+There the workers share their cores with the history, the id index and the compiler.
+
+**Four workers miss the ratio of 2.5.** In one run's best 2 million transfers they took 204 ns an operation:
+
+| Part | Four workers, ns | Inline, ns |
+|---|---|---|
+| Parsing the slice, on the node thread | 15 | 14 |
+| Decoding and the history | 52 | 105 |
+| Ids, account lookup and proofs; applying and encoding results | 58; 28 | 209, with the next row |
+| Logging the FX transfers, on the node thread | 18 | |
+| Decoding the relay's results, on the node thread | 19 | 13 |
+| Resolving their legs | 10 | 22 |
+
+The columns are from different runs on a busy machine. A quarter of the time is serial, and the parallel parts run about 2.2 times as fast instead of 4, because they exchange about
+150 B an operation between cores and visit each account twice. The ratio needs 145 ns, which is what the parallel parts take
+alone.
+
+### Wrong guesses
+
+- Cache line transfers were blamed for passes that cost twice their inline time. Running the same passes on one thread cost
+  as much. Half of it was the shard function: a random subset of consecutive numbers collides under the Fibonacci hash, so
+  every lookup loaded four lines. That also slowed every inline slice on a machine with several cores.
+- Long rounds were expected to be best. A barrier between polling threads costs about 1 us, and a short round finds its
+  accounts still in the cache and the TLB when it applies them.
 
 ## Where workers do not pay
 
-- Slices of about 1,000 operations, hence the default `parallel_threshold` of 2,048.
+- Slices below one round, hence the default `parallel_threshold` of 1,024.
 - Machines whose cores are busy: at a load average of 80 on 32 cores, four workers ran 0.53 million/s, because every
   barrier waits for a descheduled thread.
 
 No fixed threshold covers the second case, so a replica measures. Of every 512 large slices it runs 16 on workers and 16
 inline, and the rest on workers only if their median was at least 10% faster. The slower mode thus gets 3% of the
-slices. With that default, four workers ran 2.03 million/s (1.85-2.03) on the machine of the last two rows.
+slices.
 
 ## Growth
 
