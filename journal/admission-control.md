@@ -84,7 +84,7 @@ Capacity is therefore between 250,000 and about 410,000/s, and twice that keeps 
 the last two rows are 68% and 75%. Refusing costs the gateways CPU, which they share with the replicas here.
 
 A cold start at 300,000/s acknowledged 0 to 43,000/s for 10 to 12 s, with gaps up to 1.8 s and no timeout, and then rose
-by itself. At 600,000/s it also recovered each time, but three of four runs had timeouts (14,000 to 966,000). The JIT
+by itself. At 600,000/s it also recovered each time, but two of three runs had timeouts (140,000 and 966,000). The JIT
 compilers took about half of the four cores, which left each node thread 10 to 25% of a core. A gateway could then not
 even refuse at the offered rate.
 

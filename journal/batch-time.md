@@ -17,5 +17,8 @@ The options were compared on paper; only the last was built.
 A delay can only make a sample too low, and a node's own clock is never delayed. That is why a step up needs two clocks,
 and a step down needs the own clock among the two. Otherwise the time falls by at most 1 ms in 256, which corrects drift.
 
+That was not enough. In seed 4042950 a partition healed and delivered old samples, which made a majority with one slow
+clock. A step down now also needs the median to stay low for 2 s, which is longer than a sample lives.
+
 The restart rule supplies the first median: a sequencer hears from both peers before it votes. Each Raft message grew by
-9 bytes. With the leader's clock planted again, 8 of the 9 cases of `SequencerClockTest` and 23 of 300 seeds fail.
+9 bytes. With the leader's clock planted again, 8 of the first 9 cases of `SequencerClockTest` and 23 of 300 seeds fail.

@@ -76,6 +76,14 @@ earlier seeds, but it also failed with `--set relay_window_positions=4096`, and 
 `max_undecided_operations`. A replica at that limit stopped reading its inbox, which also held the results that would
 have lifted the limit, so every step waited 300 ms for direct repair. Those results now also run ahead of their turn.
 
+Of 50,000 seeds at `afcf416`, one failed the check of batch time ([batch-time.md](batch-time.md)), and three missed the
+5 s deadline of a healthy cluster. Those three draw a relay window of 32 positions, and remain open.
+
+| Seeds | Cause | Passes with |
+|---|---|---|
+| 4004142, 4040651 | The relay delivers only the last 32 outcomes of a burst. The gateway fetches the rest after about 480 ms, but the client's timeout comes first, so each retry finishes 32 more. The first fetch should precede the earliest deadline. | `gateway_outcome_fetch_millis=100` |
+| 4013312 | Under `locks`, a chain of 2,100 transfers outside the window advances only by direct repair. | `relay_window_positions=4096` |
+
 ## Options not taken
 
 | Option | Why not |

@@ -16,6 +16,11 @@ final class GroupClock {
     /** Delayed samples lower the time by at most 1 ms in this many, which still outruns the drift of a clock. */
     private static final long SLEW_INTERVAL_MILLIS = 256;
 
+    /** The time steps back only after the median has been this much lower for longer than a delayed sample lives. */
+    private static final long MIN_STEP_MILLIS = 50;
+
+    private static final long STEP_DELAY_MILLIS = 2 * SAMPLE_LIFETIME_MILLIS;
+
     private final NodeRuntime runtime;
     private final List<Integer> peers;
     private final long[] peerOffsets;
@@ -23,6 +28,7 @@ final class GroupClock {
     private final long[] sortedOffsets;
     private long groupOffset = UNKNOWN_OFFSET;
     private long lastUpdateMillis;
+    private long stepDueMillis = Long.MAX_VALUE;
     private boolean hasSampledAllPeers;
 
     GroupClock(NodeRuntime runtime, List<Integer> peers) {
@@ -63,8 +69,13 @@ final class GroupClock {
         sortedOffsets[peerOffsets.length] = ownOffset;
         Arrays.sort(sortedOffsets);
         long slewMillis = nowMillis / SLEW_INTERVAL_MILLIS - lastUpdateMillis / SLEW_INTERVAL_MILLIS;
+        long medianOffset = sortedOffsets[peerOffsets.length / 2];
         // A delayed sample looks like a slow clock, so the time steps back only as far as this node's clock does.
-        groupOffset = Math.max(sortedOffsets[peerOffsets.length / 2], Math.min(ownOffset, groupOffset - slewMillis));
+        long stepOffset = Math.max(medianOffset, ownOffset);
+        stepDueMillis = stepOffset > groupOffset - MIN_STEP_MILLIS
+                ? Long.MAX_VALUE
+                : Math.min(stepDueMillis, nowMillis + STEP_DELAY_MILLIS);
+        groupOffset = nowMillis >= stepDueMillis ? stepOffset : Math.max(medianOffset, groupOffset - slewMillis);
         lastUpdateMillis = nowMillis;
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,31 @@ class SequencerClockTest {
         group.cluster.getNetwork().setExtraLatencyNanos(firstFollower, SECOND / 20);
         group.cluster.getNetwork().setExtraLatencyNanos(secondFollower, SECOND / 20);
         group.scheduler.runFor(SECOND);
+
+        checkBatchTime();
+    }
+
+    /** The leader's slow clock and a follower's old replies would otherwise be a majority. */
+    @Test
+    void ignoresMessagesFromBeforePartitionWhileOwnClockIsSlow() {
+        group.getMachine(leader).setClockOffsetMillis(-DAY_MILLIS);
+        group.cluster.getNetwork().block(secondFollower, leader);
+        group.scheduler.runFor(SECOND / 10);
+        group.getMachine(secondFollower).pause();
+        group.scheduler.runFor(SECOND);
+
+        group.cluster.getNetwork().heal();
+        group.scheduler.runFor(SECOND / 10);
+
+        checkBatchTime();
+    }
+
+    @Test
+    void returnsWithClocksThatJumpedWhileLogWasIdle() {
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).setClockOffsetMillis(DAY_MILLIS));
+        group.scheduler.runFor(SECOND);
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).setClockOffsetMillis(0));
+        group.scheduler.runFor(3 * SECOND);
 
         checkBatchTime();
     }

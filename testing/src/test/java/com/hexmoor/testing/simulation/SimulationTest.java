@@ -27,7 +27,7 @@ class SimulationTest {
      * Each cause also has a scripted test, which docs/testing.md lists.
      */
     @ParameterizedTest
-    @ValueSource(longs = {122823, 126228, 652305, 657677, 902961, 957032, 2002597})
+    @ValueSource(longs = {122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4042950})
     void formerlyFailingSeedKeepsEveryPromise(long seed) {
         assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();
     }
