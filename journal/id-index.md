@@ -67,6 +67,33 @@ p99.9 and 14 ms at most; that outlier was not explained. Collector pauses reache
 | Run reads per id (0.02 are the retries') | 0.05 | 0.17 | 0.48 | 0.93 | 3.1 |
 | µs per id | 0.7 | 1.0 | 2.1 | 5.0 | 17.8 |
 
-No filter avoids this: one false positive in 2,000 needs 11 bits per id, or 2.75 GB, even at the theoretical limit. What
-remains is to make the reads fewer and parallel: fewer Bloom bits per key when overloaded, a small filter for each run
-(which would also bring an old duplicate to one read), and issuing a batch's reads together.
+No filter avoids this: one false positive in 2,000 needs 11 bits per id, or 2.75 GB, even at the theoretical limit.
+
+## Past the budget
+
+Memory was already bounded; what failed past the budget was the rate, because each read waited for the one before. On
+the test disk an uncached 3.7 KB read took 194 µs alone, 39 µs in groups of 10 and 13 µs in groups of 100 after
+`posix_fadvise(WILLNEED)`. A search now hints all runs once the newest has missed, and a saturated index hints the
+false positives of a whole group of ids.
+
+`IdIndexBenchmark DIRECTORY 100 125` and `200 820`, on disk, with the files evicted from the page cache twice a second;
+seven cores of a busy machine, one run each:
+
+| | Before | After |
+|---|---|---|
+| µs per id at 20 filter bits per id | 0.69 | 0.21 |
+| At 14 bits | 1.97 | 0.61 |
+| At 12 bits | 5.33 | 1.10 |
+| At 8.4 bits | Not reached in 150 s | 2.56 |
+| ns per id from 180 to 200 million, 820 MiB budget | 150 | 139 |
+| An old duplicate | 879 µs | 313 µs |
+| Peak resident memory at 200 million | 1.48 GiB | 1.47 GiB |
+
+| Rejected, by reasoning | Why |
+|---|---|
+| The filter in a mapped file | Random writes dirty every page between two write-backs, and the history would evict it. |
+| Immutable mapped filters for old ids | A second cache miss, on small pages, for every id |
+| Fewer probes per key when overloaded | It halves the reads only below about 4 bits per id, and needs another rebuild of every page. |
+
+A profile of the unsaturated index is flat: about 45% of its time is in the calls and as much in the background, and no
+function exceeds 11%. It was left as it is.

@@ -18,3 +18,8 @@ all checkpoints. The undecided operations and their queues are small, so they ar
 **A rebuild must not delete.** The first sketch wiped the replica's files on any failed check. A bug or a bad input that
 fails the same check on every replica would then erase the ledger. A rebuild now starts a new generation of directories,
 and removes the old one only after the new one is durable and has caught up.
+
+**The source follows the siblings' positions.** The first catch-up tried its sources in rotation. It needed special cases
+for late replies, short replies and leaving the log, and each paused sibling cost a timeout of 1 s in every rotation. A
+replica now polls its siblings every 100 ms, fetches from the one furthest ahead, and reads the log only when none is
+ahead. A sibling that times out is excluded for a while, because one whose disk hangs still reports its position.

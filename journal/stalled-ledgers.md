@@ -34,9 +34,34 @@ in the second run.
 
 **Ten minutes.** With 30 million accounts, the waiting transfers on USD went from 12,270 to 19,884, the other transfers
 kept 99.5% of their rate or more after the first second, and the log stayed at 160 MiB. Resident memory did not level
-off: the sum over the 23 running nodes grew steadily from 18.3 to 26.2 GiB. The few waiting transfers cannot explain
-that. The likely cause is id indexes and heaps growing toward their budgets, but we ran no control without the fault.
-The first check allowed 10% of growth in the last three minutes and passed this run, so it now allows 2%.
+off: the sum over the 23 running nodes grew steadily from 18.3 to 26.2 GiB. The first check allowed 10% of growth in the last three minutes and passed this run, so it now allows 2%.
+
+## What grew
+
+We guessed id indexes and heap expansion. Allocation profiles, class histograms and a control without the fault
+(`bin/scenario steady-load`) showed five causes:
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| Id filters | 5 B per id on each replica, up to the budget | None. The scenario prints them, and leaves them out of its check. |
+| Each flush of the id index allocated its buffers in the old generation | 65 MB in 45 s on a node with 19 replicas | The index reuses them. |
+| Balance reads that wait for a stalled account, each retaining its whole feed message | One node's live heap went from 166 to 582 MB, and fell when the ledger returned | A read keeps a copy of its own section. The cap on waiting reads bounds the rest. |
+| History pages, freed and allocated again every second | 15 MB in 45 s on that node | Keep a few free pages. |
+| The first scrub, ten minutes after the start | The control was level apart from its filters until then, and grew by 1.8 GiB after. Its 256 KiB read buffers are pretenured; this was not profiled. | Buffers below the pretenuring threshold |
+
+| Version | Resident MiB at 60 s; 600 s | Filters among that | Growth of the rest in the last 3 minutes |
+|---|---|---|---|
+| Control, reused index buffers, 50,000/s on seven cores | 10,062; 12,611 (10,789 at 480 s) | 444; 1,208 | 16% |
+| Stalled, the same | 12,501; 17,722 | Some nodes did not report | 10% |
+| Also copied reads and partial repair rounds | 10,293; 13,756 | 396; 960 | 12.9% |
+| Also 8,192 waiting reads instead of 200,000, two kept pages and 128 KiB buffers; 100,000/s on 32 idle cores | 12,956; 15,370 | 586; 1,745 | 1.7% |
+
+The last three changes were measured only together. Memory other than filters still rose by 1.2 GiB in that run, at a
+falling rate, while the waiting transfers went from 13,202 to 22,927.
+
+**Repair rounds.** Twice a second every replica asked about all its waiting operations and republished them, which was
+nearly half of a node's CPU time. Once the oldest has waited 5 s, a round now asks about the oldest 128, the recent ones
+and an eleventh of the others. On seven cores at 50,000/s, p50 during the stall fell from 131 to 13 ms.
 
 ## A stopping gateway
 
@@ -45,8 +70,12 @@ ledgers, but the logs showed two gateways taking exactly their drain timeout of 
 transfers but still took reads, so it was never idle, and its clients had no reason to leave. It now refuses both. At
 200,000 a second on an idle machine, a rolling restart then refused 0.4%, with a gap of 234 ms.
 
-## Open: replicas that return when every balance is low
+## Replicas that return when every balance is low
 
-`bin/scenario low-balances` kept its full rate while a different ledger's replica was paused in each zone. When the
-three resumed together, it had a gap of 1.3 s and refused 343,545 transfers as `overloaded`. This is one run on a busy
-machine, and the cause is not known.
+One run of `bin/scenario low-balances` on a busy machine had a gap of 1.3 s and refused 343,545 transfers, which we
+attributed to the return of three paused replicas. That did not reproduce. On seven cores at 60,000/s we got a gap of
+1.8 s and 214,268 refusals, but all in the first 23 s after a cold start, and none at the return. The scenario had not
+noticed that its reference rate was a sixth of the offered one.
+
+Scenarios now warm up the JIT compilers with a closed loop, and check the rate before the fault. With that, and no
+change to the nodes, a pause of 100 s had a gap of 31 ms and no refusal. On 32 idle cores at 200,000/s the gap was 40 ms.
