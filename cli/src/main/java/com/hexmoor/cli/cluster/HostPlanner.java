@@ -49,8 +49,9 @@ final class HostPlanner {
         }
         int standbyCount = Math.ceilDiv(ledgers.size(), 16);
         int freeHostCount = entries.size() / ZONE_COUNT - 3 - Math.ceilDiv(standbyCount, ZONE_COUNT);
-        int ledgerNodeCount = Math.max(1, freeHostCount - RelayTree.recommendLeafCount(freeHostCount));
-        var topology = new Topology(ledgers, ledgerNodeCount, ZONE_COUNT, standbyCount);
+        int leafCount = RelayTree.recommendLeafCount(Math.min(freeHostCount, ledgers.size()));
+        var topology =
+                new Topology(ledgers, Math.max(1, freeHostCount - leafCount), ZONE_COUNT, standbyCount, leafCount);
         int[] nodeCounts = new int[ZONE_COUNT];
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeConfig node : topology.createCluster(new UUID(0, 0), "", new Settings(Map.of()))

@@ -73,6 +73,8 @@ final class JvmOptions {
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
                 "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
                 "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
+                // Otherwise a collection that copies into untouched pages takes 100 to 300 ms on a virtual machine.
+                isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
                 "-Xmn" + youngMebibytes + "m",
                 // A backlog must fit in a survivor space: promoting it touches new pages during the pause.
                 "-XX:SurvivorRatio=2");
@@ -82,7 +84,7 @@ final class JvmOptions {
     private long selectHeapBytes(NodeConfig node, double share) {
         long fairBytes = (long) (0.6 * memoryBytes * share);
         if (!node.role().hostsReplicas()) {
-            return Math.clamp(fairBytes, 512 * MEBIBYTE, 4096 * MEBIBYTE);
+            return Math.clamp(fairBytes, 512 * MEBIBYTE, (node.role() == Role.RELAY ? 2048 : 4096) * MEBIBYTE);
         }
         // A limit commits no memory, so on a shared machine it also covers 30 million accounts.
         long minBytes = (long) ((256

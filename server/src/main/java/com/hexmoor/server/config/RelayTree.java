@@ -11,14 +11,15 @@ import java.util.stream.IntStream;
  * the roots, which saves their bytes a hop; the rest are spread over the leaves.
  */
 public record RelayTree(ClusterConfig cluster) {
-    /** Up to this many ledger nodes a zone, a root's tick is shorter than two more hops; see journal/relay-topology.md. */
-    private static final int MAX_NODES_WITHOUT_LEAVES = 64;
+    /** Above this many ledger nodes a zone, a root's packets limit the throughput; see journal/relay-topology.md. */
+    private static final int MAX_NODES_WITHOUT_LEAVES = 24;
 
+    private static final int MIN_LEAVES = 3;
     private static final int NODES_PER_LEAF = 20;
 
     /** Returns the number of leaves that suits a zone with ledgerNodeCount nodes. */
     public static int recommendLeafCount(int ledgerNodeCount) {
-        return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : ledgerNodeCount / NODES_PER_LEAF;
+        return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : Math.max(MIN_LEAVES, ledgerNodeCount / NODES_PER_LEAF);
     }
 
     public NodeConfig getRoot(int zone) {
@@ -41,7 +42,7 @@ public record RelayTree(ClusterConfig cluster) {
                 .filter(other -> other.role().hostsReplicas() && other.zone() == node.zone())
                 .filter(other -> Collections.min(other.ledgers()) < Collections.min(node.ledgers()))
                 .count();
-        if (relays.size() == 1 || rank < cluster.settings().getInt("relay_direct_nodes", 16)) {
+        if (relays.size() == 1 || rank < cluster.settings().getInt("relay_direct_nodes", 6)) {
             return List.of(relays.getFirst());
         }
         var routes = new ArrayList<>(relays.subList(1, relays.size()));

@@ -28,14 +28,9 @@ public record Topology(
         requireAtLeast("the leaf relay count", leafRelaysPerZone, 0);
     }
 
-    /** Creates a topology with the recommended number of leaf relays. */
+    /** Creates a topology without leaf relays. */
     public Topology(List<String> ledgers, int ledgerNodesPerZone, int gatewayCount, int standbyNodeCount) {
-        this(
-                ledgers,
-                ledgerNodesPerZone,
-                gatewayCount,
-                standbyNodeCount,
-                RelayTree.recommendLeafCount(Math.min(ledgerNodesPerZone, ledgers.size())));
+        this(ledgers, ledgerNodesPerZone, gatewayCount, standbyNodeCount, 0);
     }
 
     /**

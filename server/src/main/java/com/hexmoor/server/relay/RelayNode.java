@@ -85,6 +85,7 @@ public final class RelayNode implements Node {
                     skipToNewest("the sequencer cannot continue from the relay's position");
                 }
             }
+            case MessageType.LEADER_BUSY -> log.onLeaderBusy(link);
             case MessageType.PUBLICATION -> zone.onPublication(link, message, nowNanos);
             case MessageType.MULTIPLEXED -> leaves.onMultiplexed(link, message);
             case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message, nowNanos);

@@ -20,6 +20,7 @@ final class BatchFeed {
     private static final long MAX_QUEUED_BYTES = 8 << 20;
     private static final long HEARTBEAT_INTERVAL_NANOS = 50_000_000;
     private static final long BACKPRESSURE_RETRY_NANOS = 2_000_000;
+    private static final long RATE_INTERVAL_NANOS = 1_000_000_000;
 
     private static final class Subscription {
         final Link link;
@@ -40,17 +41,23 @@ final class BatchFeed {
     private final BackgroundQueue readQueue;
     private final Map<Link, Subscription> subscriptions = new LinkedHashMap<>();
     private final ByteWriter out = new ByteWriter();
+    private final long busyBytesPerSecond;
+    private long rateStartNanos;
+    private long rateStartBytes;
+    private boolean isBusyLeader;
 
     BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
         this.raft = raft;
         this.log = log;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("batch-read");
+        busyBytesPerSecond = runtime.getCluster().settings().getLong("leader_busy_bytes_per_second", 32 << 20);
     }
 
     /** Starts a subscription, replacing any earlier one on link. */
     void subscribe(Link link, long afterPosition) {
         subscriptions.put(link, new Subscription(link, afterPosition));
+        announceIfBusy(link);
     }
 
     void onClosed(Link link) {
@@ -59,11 +66,29 @@ final class BatchFeed {
 
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(long nowNanos) {
+        measureRate(nowNanos);
         long deadlineNanos = Long.MAX_VALUE;
         for (Subscription subscription : subscriptions.values()) {
             deadlineNanos = Math.min(deadlineNanos, serveSubscription(subscription, nowNanos));
         }
         return deadlineNanos;
+    }
+
+    /** A leader already sends two copies of the log, and a follower knows of a commit no later than it does. */
+    private void measureRate(long nowNanos) {
+        if (nowNanos - rateStartNanos >= RATE_INTERVAL_NANOS) {
+            double bytesPerSecond = (log.getAppendedBytes() - rateStartBytes) * 1e9 / (nowNanos - rateStartNanos);
+            isBusyLeader = raft.isLeader() && bytesPerSecond > busyBytesPerSecond;
+            rateStartNanos = nowNanos;
+            rateStartBytes = log.getAppendedBytes();
+            subscriptions.keySet().forEach(this::announceIfBusy);
+        }
+    }
+
+    private void announceIfBusy(Link link) {
+        if (isBusyLeader) {
+            link.send(out.clear().writeByte(MessageType.LEADER_BUSY));
+        }
     }
 
     private long serveSubscription(Subscription subscription, long nowNanos) {

@@ -29,6 +29,9 @@ public final class MessageType {
     /** Reply to PING: its time, then the varint median round trip to the third sequencer in nanoseconds, or 0. */
     public static final int PONG = 47;
 
+    /** Sequencer to relay: no body. This sequencer leads under a high load, so a follower should feed the relay. */
+    public static final int LEADER_BUSY = 48;
+
     /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
     public static final int SUBSCRIBE_RESULTS = 50;
 
