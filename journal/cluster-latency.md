@@ -65,8 +65,32 @@ We expected a relay's tick of 33 ms for 330 nodes to dominate latency, and short
 rehearsal. That was wrong. Each relay then sent 27,000 to 31,000 packets a second, the tunnel took 2.5 cores, and
 replicas kept changing relays, which we attribute to missed heartbeats. A cold start at 1,000,000/s collapsed, and even
 100,000/s had a p50 of 287 ms. With a tick of 40 ms (17,500 packets a second) the cluster acknowledged 564,000/s, so the
-shortening was removed. A relay tree is needed at this size and is not built. An idle relay's thread was also 25% busy;
-it visits every node on each turn.
+shortening was removed. That led to the [relay tree](relay-topology.md#leaves).
+
+## Timing each stage
+
+The conclusion above, that queueing in the network binds, was inferred from idle threads, and was mostly wrong. Temporary
+histograms on the gateway (arrival to placement, placement to outcome), the relay (batch to publication) and the node
+loop showed a gateway p99 of 27 ms where the clients saw 50. Rows are single runs of 20 to 70 s.
+
+| Finding | Evidence | Change | Its own effect |
+|---|---|---|---|
+| The client's sockets still used BBR | `ss -ti` on a generator | Reno there too | Not isolated: the next run was at another rate |
+| The generator's heap grew into untouched pages | Its send lag reached 65 ms, from the seventh second on | A working heap of fixed size, touched at start | 1,300,000/s on the small cluster: p99 61 to 35 ms, lag 4 ms |
+| The leader's host was overcommitted | Steal of 120 to 200% of a core, against 28% on the next leader | Moved by hand here; `RoundTripMonitor` now does it | Arrival to placement 17 to 7.4 ms at p50, 32 to 15 ms at p99 |
+| Collections copied into untouched pages | 60 to 290 ms on replicas, 100 ms on relays | `AlwaysPreTouch` on dedicated machines | At most 32 ms in the next run. The earlier verdict of "no change" was hidden by the rows above. |
+| Pings to all ledger nodes left in one burst | With 990 nodes, placement had a p99 of 35 ms | Ten links to a phase | 17 ms |
+| The root's packet rate | [relay-topology.md](relay-topology.md) | Leaves | 1,350,000/s to the 2,000,000/s offered |
+| USD's node thread, at 73 to 90% | [graph-layout.md](graph-layout.md), [worker-threads.md](worker-threads.md) | Pending sums, flat plans | 49 to 57% at 2,000,000/s, on other machines |
+
+Ticks were compared inside one run, by changing them every 2 s on all nodes, so that steal time hit each setting alike.
+On the small cluster at 1,300,000/s, a relay tick of 1.2, 2.5 or 4 ms, gateway and result ticks of 3 ms, and a batch
+interval of 2.5 ms all gave a gateway p50 of 30 to 34 ms and a p99 of 52 to 56 ms. Fewer packets and a longer wait cancel,
+so the defaults stayed.
+
+For the slow leader we considered trying each sequencer in turn, which costs a gap even when all are equal, and reading steal
+time, which misses a slow network. Comparing the leader's round trips with the followers' needs neither. In the runs
+that set its threshold we measured placement times, not the pings themselves.
 
 ## Wrong guesses
 
