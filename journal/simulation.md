@@ -84,6 +84,10 @@ Of 50,000 seeds at `afcf416`, one failed the check of batch time ([batch-time.md
 | 4004142, 4040651 | The relay delivers only the last 32 outcomes of a burst. The gateway fetches the rest after about 480 ms, but the client's timeout comes first, so each retry finishes 32 more. The first fetch should precede the earliest deadline. | `gateway_outcome_fetch_millis=100` |
 | 4013312 | Under `locks`, a chain of 2,100 transfers outside the window advances only by direct repair. | `relay_window_positions=4096` |
 
+Of 40,000 seeds at `acf2356`, seed 5008617 missed the same deadline, and remains open. It draws `locks` and a client
+timeout of 475 ms, and its retries left 18,000 operations waiting on each replica. Neither setting above cures it. A
+ledger's lag counts executed positions and not decided ones, so the likely cause is that nothing sheds those retries.
+
 ## Options not taken
 
 | Option | Why not |
