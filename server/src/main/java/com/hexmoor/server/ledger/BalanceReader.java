@@ -20,7 +20,7 @@ import org.agrona.collections.LongHashSet;
  */
 final class BalanceReader {
     private static final int MAX_WAITING_READS_PER_ACCOUNT = 4096;
-    private static final int MAX_WAITING_READS = 200_000;
+    private static final int MAX_WAITING_READS = 8192;
     private static final int MAX_EARLY_REQUESTS = 1024;
     private static final int MAX_CORRECTIONS = 2;
 

@@ -109,7 +109,7 @@ final class HistoryPages {
 
     /** Releases half of the unused buffers, so that memory follows the recent rate. */
     void trimFreeBuffers() {
-        for (int count = (freeBuffers.size() + 1) / 2; count > 0; count--) {
+        for (int count = (freeBuffers.size() - 2) / 2; count > 0; count--) {
             freeBuffers.removeLast();
         }
     }

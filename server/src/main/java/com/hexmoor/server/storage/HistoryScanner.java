@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A cursor, for one thread, over the records that a history had written to its files when the cursor was created. */
 public final class HistoryScanner {
     private static final int MIN_READ_BYTES = 4096;
-    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_READ_BYTES = 128 << 10;
     /** Reading this many records costs about as much as a search of the index. */
     private static final int RECORDS_PER_SEARCH = 512;
 
