@@ -8,6 +8,7 @@ public enum Promise {
     SERIAL_ORDER("the published order equals serial execution", "positions"),
     REAL_TIME_ORDER("an operation follows all that was seen before it was sent", "operations"),
     CONNECTION_ORDER("one connection's operations are sequenced in the order sent", "results"),
+    RETRY_ORDER("no operation overtakes its client's earlier update of that ledger", "results"),
     ALL_LEGS_OR_NONE("no read sees part of a multi-ledger transfer", "reads"),
     CONSERVED_TOTALS("each ledger's total equals its issued amount", "totals"),
     PREFIX_READS("a read equals serial execution through its position", "accounts"),

@@ -17,6 +17,9 @@ final class Recording implements ResultListener {
     /** The connection of a batch that goes through the client library, which may resend it. */
     static final int LIBRARY_CONNECTION = -1;
 
+    /** Library clients that retry refusals, and so keep the order of their calls, count down from this connection. */
+    static final int FIRST_RETRYING_CONNECTION = -2;
+
     /** Results that are not final; a final result is positive. */
     static final long UNKNOWN = 0;
 

@@ -63,6 +63,7 @@ final class ResultChecker {
         BitSet acceptedKeys = new BitSet();
         BitSet repeatableKeys = new BitSet();
         Map<Integer, Long> lastPositionsByConnection = new HashMap<>();
+        var retryOrder = new RetryOrderChecker(workload, report);
         for (Recording.Batch batch : recording.listBatches()) {
             long lastPosition = lastPositionsByConnection.getOrDefault(batch.connection(), 0L);
             for (int submission = batch.firstSubmission(); submission < batch.endSubmission(); submission++) {
@@ -79,6 +80,7 @@ final class ResultChecker {
                 if (result > 0) {
                     checkFinalResult(submission, key, result, batch.seenPosition());
                     lastPosition = checkConnectionOrder(batch, submission, result, lastPosition);
+                    retryOrder.checkResult(batch.connection(), submission, key, result);
                 }
             }
             lastPositionsByConnection.put(batch.connection(), lastPosition);
@@ -138,7 +140,7 @@ final class ResultChecker {
 
     /** Returns the connection's last position after this submission. */
     private long checkConnectionOrder(Recording.Batch batch, int submission, long result, long lastPosition) {
-        if (batch.connection() == Recording.LIBRARY_CONNECTION || Outcome.isDuplicate(Recording.getOutcome(result))) {
+        if (batch.connection() <= Recording.LIBRARY_CONNECTION || Outcome.isDuplicate(Recording.getOutcome(result))) {
             return lastPosition;
         }
         report.addChecks(Promise.CONNECTION_ORDER, 1);

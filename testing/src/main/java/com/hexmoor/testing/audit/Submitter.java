@@ -45,7 +45,7 @@ final class Submitter implements AutoCloseable {
         for (int gateway = 0; gateway < config.endpoints().size(); gateway++) {
             ClientOptions connectOptions = options.withTimeout(Audit.CONNECT_TIMEOUT)
                     .withPreferredGateway(gateway)
-                    .withRetryRefusals(gateway % 2 == 1)
+                    .withRetryRefusals(retriesRefusals(gateway))
                     .withMaxPendingBytes(MAX_PENDING_BYTES);
             libraryClients.add(HexmoorClient.connect(config, connectOptions).withTimeout(options.timeout()));
             connections.add(openConnection(gateway));
@@ -80,13 +80,18 @@ final class Submitter implements AutoCloseable {
 
     /** Returns the number of the first submission. */
     int submitThroughLibrary(int[] keys) {
-        int firstSubmission = recording.addBatch(keys, Recording.LIBRARY_CONNECTION);
+        int gateway = random.nextInt(libraryClients.size());
+        int firstSubmission = recording.addBatch(
+                keys,
+                retriesRefusals(gateway)
+                        ? Recording.FIRST_RETRYING_CONNECTION - gateway
+                        : Recording.LIBRARY_CONNECTION);
         batch.clear();
         for (int index = 0; index < keys.length; index++) {
             workload.fillOperation(keys[index], operation);
             batch.add(operation, (long) firstSubmission + index);
         }
-        libraryClients.get(random.nextInt(libraryClients.size())).submitBatch(batch, recording);
+        libraryClients.get(gateway).submitBatch(batch, recording);
         return firstSubmission;
     }
 
@@ -95,6 +100,10 @@ final class Submitter implements AutoCloseable {
     public void close() {
         connections.forEach(DirectConnection::close);
         libraryClients.forEach(HexmoorClient::close);
+    }
+
+    private static boolean retriesRefusals(int gateway) {
+        return gateway % 2 == 1;
     }
 
     private void submitDirectly(int[] keys, DirectConnection connection) {

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.audit;
 
+import static com.hexmoor.testing.audit.Recording.FIRST_RETRYING_CONNECTION;
 import static com.hexmoor.testing.audit.Recording.LIBRARY_CONNECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +130,18 @@ class CheckersTest {
     }
 
     @Test
+    void findsATransferThatOvertakesARetriedUpdate() {
+        recordOvertakenUpdate(0);
+        assertViolations(Promise.RETRY_ORDER);
+    }
+
+    @Test
+    void acceptsATransferThatOvertakesAnUpdateOfAnotherLedger() {
+        recordOvertakenUpdate(1);
+        assertViolations();
+    }
+
+    @Test
     void findsATransferThatIsVisibleOnOneLedgerOnly() {
         List<Reply.Account> accounts = new ArrayList<>(readWitnesses().accounts());
         for (int index = 0; index < 2; index++) {
@@ -172,6 +186,27 @@ class CheckersTest {
         recording.addObservation(
                 new Observation(log.size(), lookup, new Reply.Failure(ErrorCode.NOT_FOUND, ""), false));
         assertViolations(Promise.STABLE_RECORDS);
+    }
+
+    /** Sequences a transfer within transferLedger before its client's earlier update of ledger 0. */
+    private void recordOvertakenUpdate(int transferLedger) {
+        int updateKey = findUnusedKey(operation -> operation.type == Operation.UPDATE_ACCOUNT && operation.ledger == 0);
+        int transferKey = findUnusedKey(operation -> operation.type == Operation.TRANSFER
+                && operation.participantCount == 1
+                && operation.participants[0] == transferLedger);
+        int first = recording.addBatch(new int[] {updateKey, transferKey}, FIRST_RETRYING_CONNECTION);
+        acknowledge(first + 1, publishKey(transferKey));
+        acknowledge(first, publishKey(updateKey));
+    }
+
+    private int findUnusedKey(Predicate<Operation> condition) {
+        var operation = new Operation();
+        for (int key = 9000; ; key += 2) {
+            workload.fillOperation(key, operation);
+            if (condition.test(operation)) {
+                return key;
+            }
+        }
     }
 
     private int submitKey(int key) {

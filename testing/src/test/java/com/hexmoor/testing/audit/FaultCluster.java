@@ -81,7 +81,14 @@ final class FaultCluster implements AutoCloseable {
     }
 
     Audit startAudit(long customerBalance, Duration recoveryTimeout) {
-        var options = new Audit.Options(500, 100, 300, customerBalance, Duration.ofSeconds(3), recoveryTimeout);
+        return startAudit(new Audit.Options(500, 100, 300, customerBalance, Duration.ofSeconds(3), recoveryTimeout));
+    }
+
+    Audit startAuditAtRate(long customerBalance, int rate) {
+        return startAudit(new Audit.Options(rate, 100, 300, customerBalance, Duration.ofSeconds(3), HANG_TIMEOUT));
+    }
+
+    private Audit startAudit(Audit.Options options) {
         Audit audit = new Audit(loadClientConfig(), options, new PrintWriter(Writer.nullWriter()));
         waitForProgress(audit);
         return audit;

@@ -26,6 +26,12 @@ class RelayTreeFaultTest {
                     cluster.startAllNodes();
                 }
 
+                // A paused leaf closes no link.
+                List<String> pausedLeaves = List.of("relay-3", "relay-4", "relay-5");
+                cluster.pauseNodes(pausedLeaves);
+                cluster.waitForProgress(audit);
+                cluster.resumeNodes(pausedLeaves);
+
                 List<String> paused = List.of("relay-0", "relay-4");
                 cluster.pauseNodes(paused);
                 cluster.waitForProgress(audit);
