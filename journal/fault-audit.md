@@ -58,13 +58,29 @@ The dependency graph and the relay's evaluation were exercised but not read.
 | Positional reads and writes may be short | Both loop |
 | Netty's default host name check | Stated explicitly on both sides: on for clients; off between nodes, which compare the certificate's subject before sending |
 
-The reading also found three limits. One remains, and is in `docs/guarantees.md`: a forward clock jump on a leader holds
-batch time ahead. The other two are closed:
+The reading also found three limits. A forward clock jump on a leader held batch time ahead, which
+[batch-time.md](batch-time.md) solves. The other two are closed as well:
 
 | Limit | Fix | Rejected |
 |---|---|---|
 | Old history was never verified | A scrub at 4 MiB/s a node. It also checks outcomes, which are outside the checksum. | A stored cursor, which needs a new file; a random first segment covers the history across restarts |
 | Account hashes were comparable only with nothing undecided | A replica splits its input before the first operation of each hash range, takes the tables' hash, and corrects the terms of the queued accounts through balance reads. An operation costs one comparison. | Summing weight times amount for each range, which costs a multiplication and a lookup for each leg |
+
+## The order of retries
+
+The audit checked the order only of connections that never resend. The Java client also keeps it across retried refusals.
+
+| Option | Result |
+|---|---|
+| Order all of a client's operations on one ledger | False alarms: a debit that is refused for a saturated account may be overtaken, and the client hides that refusal |
+| A plain connection with fences and `RESUME` | It sees every refusal, but does not exercise the client |
+| Require operations to follow the client's earlier updates of their ledgers (chosen) | An update is never refused for saturation. It misses reorderings that involve no update. |
+
+`WorkerFaultTest` checked 21,708 results with no violation. With a client altered to ask for no fences, it found 185
+violations in 25,311. That test also runs every slice on three threads, which no other fault test does.
+
+With one leaf paused in each zone, `RelayTreeFaultTest` took 6.1 s to get 200 more acknowledgements: a ledger node
+leaves a silent leaf only when the link times out.
 
 ## Wrong guesses
 
