@@ -64,6 +64,9 @@ final class RoundTripMonitor {
                 .filter(node -> node.index() != runtime.getSelf().index())
                 .map(node -> new Peer(node.index()))
                 .toList();
+        for (Peer peer : peers) {
+            runtime.registerMetric("hexmoor_sequencer_round_trip_seconds", "The median round trip to a peer under load, or 0.", () -> peer.medianNanos / 1e9, "peer", runtime.getCluster().nodes().get(peer.index).id());
+        }
     }
 
     void onPing(Link link, ByteReader message) {
