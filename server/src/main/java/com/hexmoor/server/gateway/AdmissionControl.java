@@ -129,6 +129,15 @@ final class AdmissionControl {
         return null;
     }
 
+    /** Returns whether refusal says that ledger is unavailable or overloaded. */
+    boolean isLedgerRefusal(int ledger, Reply.Failure refusal) {
+        return refusal.equals(gates[ledger].unavailable) || refusal.equals(gates[ledger].lagging);
+    }
+
+    boolean isSaturationRefusal(int ledger, Reply.Failure refusal) {
+        return refusal.equals(gates[ledger].saturated);
+    }
+
     /** Returns whether {@link #getMinLatencyNanos} applies, and is positive for some ledger. */
     boolean isDelayingResults() {
         return hasMinLatency && !isShuttingDown;

@@ -52,8 +52,8 @@ public final class GatewayNode implements Node {
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews);
         output = new ClientOutput(runtime, settings, timers);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
-        submissions = new SubmissionHandler(
-                runtime, settings, sequencer, new OrderedAdmission(settings, admission, relayViews), tracker, output);
+        submissions =
+                new SubmissionHandler(runtime, settings, sequencer, new OrderedAdmission(admission), tracker, output);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers);

@@ -1,11 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.wire.ClusterHealth;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderedAdmission {
     private final AdmissionControl admission;
-    private final RelayViews relayViews;
-    private final int targetDelayMillis;
 
-    OrderedAdmission(GatewaySettings settings, AdmissionControl admission, RelayViews relayViews) {
+    OrderedAdmission(AdmissionControl admission) {
         this.admission = admission;
-        this.relayViews = relayViews;
-        targetDelayMillis = settings.targetDelayMillis();
     }
 
     /** Counts operation as in flight and returns null, or returns why it is refused. */
@@ -37,32 +29,17 @@ final class OrderedAdmission {
     }
 
     private void fenceCause(RefusalFences fences, Operation operation, Reply.Failure refusal) {
-        boolean hasLedgerCause = false;
         for (int index = 0; index < operation.participantCount; index++) {
             int ledger = operation.participants[index];
-            if (isCause(ledger, refusal)) {
+            if (admission.isLedgerRefusal(ledger, refusal)) {
                 fences.fenceLedger(ledger, refusal);
-                hasLedgerCause = true;
-            } else {
-                // A saturated account waits for some other ledger, so a fence here would spread that ledger's outage.
-                hasLedgerCause |= refusal.code() == ErrorCode.OVERLOADED && isSaturated(relayViews.getLedger(ledger));
+                return;
+            }
+            // A saturated account waits for some other ledger, so a fence here would spread that ledger's outage.
+            if (admission.isSaturationRefusal(ledger, refusal)) {
+                return;
             }
         }
-        if (!hasLedgerCause) {
-            fences.fenceAllLedgers(refusal);
-        }
-    }
-
-    private boolean isCause(int ledger, Reply.Failure refusal) {
-        ClusterHealth.Ledger view = relayViews.getLedger(ledger);
-        if (refusal.code() != ErrorCode.OVERLOADED) {
-            return refusal.code() == ErrorCode.LEDGER_UNAVAILABLE && !view.available();
-        }
-        return refusal.equals(admission.findLaggingLedger(List.of(new Request.AccountKey(ledger, 0))))
-                || (view.lagMillis() > targetDelayMillis && !isSaturated(view));
-    }
-
-    private static boolean isSaturated(ClusterHealth.Ledger view) {
-        return view.saturated() || !view.saturatedAccounts().isEmpty();
+        fences.fenceAllLedgers(refusal);
     }
 }
