@@ -51,7 +51,9 @@ final class BatchFeed {
         this.log = log;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("batch-read");
-        busyBytesPerSecond = runtime.getCluster().settings().getLong("leader_busy_bytes_per_second", 32 << 20);
+        // Saves the leader a third of its output. Off by default, because one slow follower then leaves the other to
+        // feed all three relays; turn it on where the leader's bandwidth binds. See journal/cluster-latency.md.
+        busyBytesPerSecond = runtime.getCluster().settings().getLong("leader_busy_bytes_per_second", Long.MAX_VALUE);
     }
 
     /** Starts a subscription, replacing any earlier one on link. */
