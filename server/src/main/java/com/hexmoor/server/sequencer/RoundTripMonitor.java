@@ -65,7 +65,12 @@ final class RoundTripMonitor {
                 .map(node -> new Peer(node.index()))
                 .toList();
         for (Peer peer : peers) {
-            runtime.registerMetric("hexmoor_sequencer_round_trip_seconds", "The median round trip to a peer under load, or 0.", () -> peer.medianNanos / 1e9, "peer", runtime.getCluster().nodes().get(peer.index).id());
+            runtime.registerMetric(
+                    "hexmoor_sequencer_round_trip_seconds",
+                    "The median round trip to a peer under load, or 0.",
+                    () -> peer.medianNanos / 1e9,
+                    "peer",
+                    runtime.getCluster().nodes().get(peer.index).id());
         }
     }
 
