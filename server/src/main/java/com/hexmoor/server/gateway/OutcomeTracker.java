@@ -70,7 +70,10 @@ final class OutcomeTracker {
         }
         chunk.firstPosition = firstPosition;
         chunk.timeMillis = timeMillis;
-        chunk.firstFetchNanos = runtime.getNanoTime() + settings.outcomeFetchNanos();
+        // A fetch after the deadline would find no entry left, and every retry could miss the relays in the same way.
+        long nowNanos = runtime.getNanoTime();
+        long halfRemainingNanos = Math.max(0, chunk.earliestDeadlineNanos - nowNanos) / 2;
+        chunk.firstFetchNanos = nowNanos + Math.min(settings.outcomeFetchNanos(), halfRemainingNanos);
         chunk.nextFetchNanos = chunk.firstFetchNanos;
         highestPosition = Math.max(highestPosition, firstPosition + chunk.operationCount - 1);
         placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);

@@ -160,13 +160,7 @@ class SubmissionTest {
     @Test
     void fetchesOutcomesFromReplicasWhenNoRelayDeliversThem() {
         FrameClient.Result original = client.submitOperation(createTransfer(1, USD, 1, 2, 1));
-        for (SimulatedMachine relay : fixture.findMachines(Role.RELAY)) {
-            fixture.cluster
-                    .getNetwork()
-                    .block(
-                            relay.getConfig().index(),
-                            fixture.getGateway(0).getSelf().index());
-        }
+        blockRelayOutput();
 
         List<FrameClient.Result> results = client.submitOperations(
                 createTransfer(1, USD, 1, 2, 1),
@@ -181,6 +175,15 @@ class SubmissionTest {
     }
 
     @Test
+    void fetchesOutcomeBeforeTimeoutShorterThanFetchInterval() {
+        blockRelayOutput();
+
+        long operationNumber = client.sendOperations(200, createTransfer(1, USD, 1, 2, 1));
+
+        assertThat(client.waitForResult(operationNumber).outcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
     void gracefulStopAnswersAdmittedOperations() {
         long number = client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 1));
         client.waitUntil(() -> fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight") == 1);
@@ -191,5 +194,15 @@ class SubmissionTest {
         assertThat(client.getFailureCode(createBalanceRead(0, USD, 1))).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(client.waitForResult(number).outcome()).isEqualTo(Outcome.COMMITTED);
         client.waitUntil(() -> gateway.getProcess() == null);
+    }
+
+    private void blockRelayOutput() {
+        for (SimulatedMachine relay : fixture.findMachines(Role.RELAY)) {
+            fixture.cluster
+                    .getNetwork()
+                    .block(
+                            relay.getConfig().index(),
+                            fixture.getGateway(0).getSelf().index());
+        }
     }
 }
