@@ -29,6 +29,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     /** In the state ring: undecided, with a decision in the graph. Lower values name an entry of merges. */
     private static final int IN_GRAPH = -1;
 
+    /** Above this many undecided operations, those outside the window are forgotten even while some are decided. */
+    private static final int MAX_RETAINED_DECISIONS = 65_536;
+
     final DependencyGraph graph;
 
     /** The multi-ledger outcomes that this zone found, for the other relays. */
@@ -58,6 +61,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     /** The window is the positions above this one. */
     private long floorPosition;
+
+    /** Whether an operation outside the window has been decided since the last {@link #forgetExpired}. */
+    private boolean hasDecidedExpired;
 
     /** The chains of the publication being applied; null while another relay's outcomes are. */
     private @Nullable Long2ObjectHashMap<AccountQueue> chains;
@@ -125,6 +131,12 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     /** Forgets the undecided operations that have left the window and that no chain names. */
     void forgetExpired() {
+        // Operations that wait for each other are decided one by one, and each needs the reads that it already has.
+        boolean isProgressing = hasDecidedExpired;
+        hasDecidedExpired = false;
+        if (isProgressing && graph.getUndecidedCount() <= MAX_RETAINED_DECISIONS) {
+            return;
+        }
         for (Decision decision = graph.getOldest(), next; decision != null; decision = next) {
             next = graph.getNewer(decision);
             if (decision.position <= floorPosition && !decision.hasEntries()) {
@@ -214,6 +226,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
 
     @Override
     public void onDecided(Decision decision, int outcome) {
+        hasDecidedExpired |= decision.position <= floorPosition;
         finish(
                 decision.position,
                 participants,

@@ -27,7 +27,10 @@ class SimulationTest {
      * Each cause also has a scripted test, which docs/testing.md lists.
      */
     @ParameterizedTest
-    @ValueSource(longs = {122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4042950})
+    @ValueSource(
+            longs = {
+                122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4004142, 4013312, 4040651, 4042950, 5008617
+            })
     void formerlyFailingSeedKeepsEveryPromise(long seed) {
         assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();
     }
