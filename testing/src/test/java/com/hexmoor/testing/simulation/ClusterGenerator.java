@@ -9,6 +9,7 @@ import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -20,11 +21,19 @@ final class ClusterGenerator {
             List.of("USD EUR GBP JPY CHF CAD AUD NZD SEK NOK DKK PLN CZK HUF SGD HKD MXN ZAR".split(" ", -1));
     private static final int TYPICAL_MAX_LEDGER_COUNT = 5;
 
+    /** With this value, the regression seeds up to 5008617 draw no scale-out feature, as when they failed. */
+    private static final long SCALE_OUT_SALT = 17L << 40;
+
     private final RandomChoices random;
+
+    /** A separate source, so that a seed without scale-out features has the same draws as if they did not exist. */
+    private final RandomChoices scaleOutRandom;
+
     private final Map<String, String> settings = new TreeMap<>();
 
-    ClusterGenerator(RandomChoices random) {
+    ClusterGenerator(RandomChoices random, long seed) {
         this.random = random;
+        scaleOutRandom = new RandomChoices(new SplittableRandom(seed ^ SCALE_OUT_SALT).split());
     }
 
     /** overrides replace drawn settings. */
@@ -33,11 +42,13 @@ final class ClusterGenerator {
                 ? LEDGER_CODES.size()
                 : random.drawInt(scenario.isOutage() ? 3 : 1, TYPICAL_MAX_LEDGER_COUNT);
         boolean needsStandby = scenario == Scenario.THREE_REPLICAS_LOST;
+        int leafRelaysPerZone = scaleOutRandom.drawChance(1 / 3.0) ? drawScaleOutFeatures() : 0;
         var topology = new Topology(
                 LEDGER_CODES.subList(0, ledgerCount),
                 scenario.isOutage() ? ledgerCount : random.drawInt(1, Math.min(ledgerCount, TYPICAL_MAX_LEDGER_COUNT)),
                 random.drawInt(1, 3),
-                random.drawInt(needsStandby ? 1 : 0, 2));
+                random.drawInt(needsStandby ? 1 : 0, 2),
+                leafRelaysPerZone);
         drawSettings(scenario);
         settings.putAll(overrides);
         var cluster = new SimulatedCluster(
@@ -50,6 +61,19 @@ final class ClusterGenerator {
             machine.setTaskDelayNanos(random.drawLogUniform(20, 5000) * MICROSECOND);
         }
         return cluster;
+    }
+
+    /** Enables leaf relays, a leader that is busy at a low rate, or both. Returns the leaf relay count of a zone. */
+    private int drawScaleOutFeatures() {
+        boolean hasLeaves = scaleOutRandom.drawChance(0.75);
+        if (!hasLeaves || scaleOutRandom.drawChance(0.5)) {
+            settings.put("leader_busy_bytes_per_second", Long.toString(scaleOutRandom.drawLogUniform(100, 100_000)));
+        }
+        if (!hasLeaves) {
+            return 0;
+        }
+        settings.put("relay_direct_nodes", Integer.toString(scaleOutRandom.drawInt(0, 2)));
+        return scaleOutRandom.drawInt(1, 2);
     }
 
     private void drawSettings(Scenario scenario) {

@@ -33,7 +33,7 @@ class LostLogTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void newLogIsNeverFollowed(long seed) {
         var random = new RandomChoices(new SplittableRandom(seed));
-        SimulatedCluster cluster = new ClusterGenerator(random).createCluster(Scenario.NO_FAULTS, Map.of());
+        SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(Scenario.NO_FAULTS, Map.of());
         var context = new SimulationContext(cluster, Scenario.RANDOM_FAULTS, random);
         var supervisor = new Supervisor(context);
         var workload = new Workload(context);
@@ -67,7 +67,7 @@ class LostLogTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void rolledBackLogGetsNoOutcomesOfTheOldOne(long seed) {
         var random = new RandomChoices(new SplittableRandom(seed));
-        SimulatedCluster cluster = new ClusterGenerator(random).createCluster(Scenario.NO_FAULTS, Map.of());
+        SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(Scenario.NO_FAULTS, Map.of());
         var context = new SimulationContext(cluster, Scenario.RANDOM_FAULTS, random);
         var workload = new Workload(context);
         new Supervisor(context).restoreAll();

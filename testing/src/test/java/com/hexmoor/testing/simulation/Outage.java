@@ -80,6 +80,10 @@ final class Outage {
         List<Integer> zones = random.shuffleElements(List.of(0, 1, 2));
         int sequencerZone = random.drawInt(0, 2);
         int relayZone = random.drawInt(0, 2);
+        List<SimulatedMachine> relays =
+                context.findMachines(node -> node.role() == Role.RELAY && node.zone() == relayZone);
+        // No draw without leaves, so that such a seed keeps its later draws.
+        SimulatedMachine lostRelay = relays.size() == 1 ? relays.getFirst() : random.pickElement(relays);
         int ledgerCount = context.getLedgers().getCodes().size();
         return context.findMachines(node -> {
             boolean hostsLostLedger = node.ledgers().contains(lostLedger);
@@ -93,7 +97,7 @@ final class Outage {
                 case MINORITY_LOST ->
                     (isReplica && node.zone() == zones.get(node.ledgers().getFirst() % 3))
                             || (node.role() == Role.SEQUENCER && node.zone() == sequencerZone)
-                            || (node.role() == Role.RELAY && node.zone() == relayZone);
+                            || node.index() == lostRelay.getConfig().index();
                 case NO_FAULTS, DIVERGED_REPLICA, RANDOM_FAULTS -> false;
             };
         });

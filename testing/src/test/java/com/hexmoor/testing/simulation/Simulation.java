@@ -30,7 +30,7 @@ final class Simulation {
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
         random = new RandomChoices(new SplittableRandom(seed).split());
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
-        SimulatedCluster cluster = new ClusterGenerator(random).createCluster(scenario, settingOverrides);
+        SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settingOverrides);
         context = new SimulationContext(cluster, scenario, random);
         scheduler = context.getScheduler();
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
