@@ -2,6 +2,7 @@ package com.hexmoor.client;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -19,6 +20,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.testing.simulation.Connection;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,20 +37,30 @@ public final class LibraryConnection implements Connection {
     private final LedgerCodes ledgers;
     private final ClientSession session;
     private final Operation encodable = new Operation();
+    private final boolean retriesRefusals;
+    private final Runnable onSaturationRefusal;
     private boolean open = true;
     private boolean isTickScheduled;
 
-    public LibraryConnection(SimulatedCluster cluster, LedgerCodes ledgers, String token) {
+    /** onSaturationRefusal runs on each refusal for too many waiting checks, which the library may hide by a retry. */
+    public LibraryConnection(
+            SimulatedCluster cluster, LedgerCodes ledgers, String token, Runnable onSaturationRefusal) {
+        this.onSaturationRefusal = onSaturationRefusal;
         this.cluster = cluster;
         this.ledgers = ledgers;
         scheduler = cluster.getScheduler();
+        retriesRefusals = scheduler.getRandom().nextBoolean();
         session = new ClientSession(
                 new SimulatedTransport(),
                 token,
-                ClientOptions.DEFAULTS.withRetryRefusals(scheduler.getRandom().nextBoolean()),
+                ClientOptions.DEFAULTS.withRetryRefusals(retriesRefusals),
                 scheduler.getRandom().nextInt(),
                 new MemoryBudget(Long.MAX_VALUE),
                 scheduler::getNowNanos);
+    }
+
+    public boolean retriesRefusals() {
+        return retriesRefusals;
     }
 
     @Override
@@ -87,6 +99,14 @@ public final class LibraryConnection implements Connection {
                 .findFirst()
                 .map(code -> new Reply.Failure(code, failure.getMessage()))
                 .orElse(null);
+    }
+
+    private void detectSaturation(ByteReader frame) {
+        String text =
+                new String(frame.getArray(), frame.getOffset(), frame.getRemaining(), StandardCharsets.ISO_8859_1);
+        if (text.contains("too many checks")) {
+            onSaturationRefusal.run();
+        }
     }
 
     private RetrySchedule createSchedule(int timeoutMillis) {
@@ -146,7 +166,12 @@ public final class LibraryConnection implements Connection {
         public GatewayTransport.Connection connect(int gatewayIndex, Listener listener) {
             return new LinkConnection(cluster.getNetwork()
                     .connectClient(
-                            gateways.get(gatewayIndex).index(), listener::onFrame, () -> listener.onClosed("closed")));
+                            gateways.get(gatewayIndex).index(),
+                            frame -> {
+                                detectSaturation(frame);
+                                listener.onFrame(frame);
+                            },
+                            () -> listener.onClosed("closed")));
         }
     }
 

@@ -20,6 +20,7 @@ public final class ClientHistory {
     private final List<Submission> submissions = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
     private long observedPosition;
+    private boolean isConnectionOrderWaived;
 
     /** hasHiddenRetries tells that a client library may send one recorded submission several times. */
     public ClientHistory(boolean hasHiddenRetries) {
@@ -52,6 +53,19 @@ public final class ClientHistory {
     /** Returns the highest position in any result or read so far. */
     public synchronized long getObservedPosition() {
         return observedPosition;
+    }
+
+    /** Call this if a client library retried a refusal that later operations may overtake. */
+    public synchronized void waiveConnectionOrder() {
+        isConnectionOrderWaived = true;
+    }
+
+    /** With hidden retries, only a first commit tells the position of the first attempt that was sequenced. */
+    synchronized boolean isOrderPromised(Submission submission) {
+        Result result = submission.getResult();
+        return submission.getConnectionId() != UNORDERED
+                && !isConnectionOrderWaived
+                && (!hasHiddenRetries || (result != null && result.isCommitted() && !result.duplicate()));
     }
 
     boolean hasHiddenRetries() {

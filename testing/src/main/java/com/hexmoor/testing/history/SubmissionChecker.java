@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 /** Checks what clients submitted, and the results they got, against the published order. */
 final class SubmissionChecker {
     private final SerialHistory serial;
+    private final ClientHistory history;
     private final List<Submission> submissions;
-    private final boolean hasHiddenRetries;
     private final Map<Submission.Content, List<LogEntry>> entriesByContent;
     /** The submissions that were not refused, and so may have been sequenced. */
     private final Map<Submission.Content, List<Submission>> candidatesByContent;
@@ -28,8 +28,8 @@ final class SubmissionChecker {
 
     SubmissionChecker(SerialHistory serial, ClientHistory history) {
         this.serial = serial;
+        this.history = history;
         submissions = history.getSubmissions();
-        hasHiddenRetries = history.hasHiddenRetries();
         entriesByContent = serial.getLog().stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .collect(Collectors.groupingBy(SubmissionChecker::getContent, LinkedHashMap::new, Collectors.toList()));
@@ -83,7 +83,7 @@ final class SubmissionChecker {
                 position > submission.getObservedPosition(),
                 "real-time order",
                 () -> "observedPosition=" + submission.getObservedPosition() + " preceded " + submission);
-        if (submission.getConnectionId() != ClientHistory.UNORDERED) {
+        if (history.isOrderPromised(submission)) {
             Long previous = lastPositionByConnection.put(submission.getConnectionId(), position);
             require(
                     previous == null || previous < position,
@@ -106,7 +106,7 @@ final class SubmissionChecker {
     private void checkOrigin(Submission.Content content, List<LogEntry> entries) {
         List<Submission> candidates = findCandidates(content);
         require(
-                hasHiddenRetries ? !candidates.isEmpty() : entries.size() <= candidates.size(),
+                history.hasHiddenRetries() ? !candidates.isEmpty() : entries.size() <= candidates.size(),
                 "sequenced at most once, and never if refused",
                 () -> entries + " come from " + candidates);
         long duplicateCount = candidates.stream()

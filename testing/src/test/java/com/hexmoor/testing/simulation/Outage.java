@@ -3,9 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.config.Role;
@@ -60,7 +58,8 @@ final class Outage {
         context.getScheduler().runFor(Math.max(trafficNanos, startNanos + spreadNanos) + 1);
         if (scenario != Scenario.LEDGER_LOST) {
             requireFinished(workload.getCalls().stream()
-                    .filter(call -> !losesMajority() || !touchesLostLedger(call.getOperation()))
+                    .filter(call -> !losesMajority()
+                            || !context.findParticipants(call.getOperation()).contains(lostLedger))
                     .toList());
         }
         probeOtherLedgers();
@@ -164,12 +163,5 @@ final class Outage {
         for (SimulatedClient.Call call : calls) {
             context.requireProgress(PROMISE, PROGRESS_TIMEOUT_NANOS, call::isFinished, call::toString);
         }
-    }
-
-    private boolean touchesLostLedger(LedgerOperation operation) {
-        var encoded = new Operation();
-        OperationMapper.fillOperation(operation, context.getLedgers(), encoded);
-        encoded.collectParticipants();
-        return encoded.findParticipant(lostLedger) >= 0;
     }
 }

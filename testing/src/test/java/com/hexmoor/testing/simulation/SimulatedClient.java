@@ -15,7 +15,10 @@ import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.testing.history.ClientHistory;
 import com.hexmoor.testing.history.Submission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,7 @@ final class SimulatedClient {
     private final String token;
     private final int timeoutMillis;
     private final List<Call> retries = new ArrayList<>();
+    private final Map<Set<Integer>, Long> orderIdsByLedgers = new HashMap<>();
     private @Nullable Connection connection;
     private long connectionId;
     private long seenPosition;
@@ -91,7 +95,8 @@ final class SimulatedClient {
         var items = new ArrayList<Connection.Item>();
         for (Call call : calls) {
             call.attemptCount++;
-            Submission submission = context.getHistory().recordSubmission(connectionId, principal, call.operation);
+            Submission submission =
+                    context.getHistory().recordSubmission(getOrderId(call.operation), principal, call.operation);
             items.add(new Connection.Item(
                     call.operation, result -> onResult(call, submission, submissionMillis, result)));
         }
@@ -182,15 +187,26 @@ final class SimulatedClient {
         return random.drawLogUniform(10, MAX_RETRY_DELAY_MILLIS) * MILLISECOND;
     }
 
+    /** The library's retry of a refusal may follow operations on other ledgers, so each set of ledgers has its order. */
+    private long getOrderId(LedgerOperation operation) {
+        if (!(connection instanceof LibraryConnection library)) {
+            return connectionId;
+        }
+        return library.retriesRefusals() && OperationGenerator.isValid(operation)
+                ? orderIdsByLedgers.computeIfAbsent(
+                        context.findParticipants(operation), _ -> context.createConnectionId())
+                : ClientHistory.UNORDERED;
+    }
+
     private Connection getConnection() {
         if (connection != null && connection.isOpen()) {
             return connection;
         }
         SimulatedCluster cluster = context.getCluster();
         if (context.usesClientLibrary()) {
-            // A retry after a refusal may follow later operations.
-            connectionId = ClientHistory.UNORDERED;
-            connection = new LibraryConnection(cluster, context.getLedgers(), token);
+            orderIdsByLedgers.clear();
+            connection = new LibraryConnection(
+                    cluster, context.getLedgers(), token, context.getHistory()::waiveConnectionOrder);
         } else {
             NodeConfig gateway = random.pickElement(cluster.getConfig().findNodes(Role.GATEWAY));
             connectionId = context.createConnectionId();

@@ -1,6 +1,9 @@
 package com.hexmoor.testing.simulation;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.StatementEntry;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.simulation.Scheduler;
@@ -9,10 +12,12 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.ClientHistory;
 import com.hexmoor.testing.history.PromiseViolation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -88,6 +93,15 @@ final class SimulationContext {
 
     long createConnectionId() {
         return connectionCount++;
+    }
+
+    Set<Integer> findParticipants(LedgerOperation operation) {
+        var encoded = new Operation();
+        OperationMapper.fillOperation(operation, ledgers, encoded);
+        encoded.collectParticipants();
+        return Arrays.stream(encoded.participants, 0, encoded.participantCount)
+                .boxed()
+                .collect(Collectors.toSet());
     }
 
     List<SimulatedMachine> findMachines(Predicate<NodeConfig> filter) {
