@@ -25,6 +25,7 @@ coverage of the node packages, and read what was never reached.
 | Batch time is the leader's own clock | 23 of 300 | One wrong clock does not move batch time |
 | A follower commits without the leader's fsync | 20 of 300 | Durable on a majority; reads never go backwards |
 | A leader answers reads without waiting for what a follower has committed | 0 of 300 | Only `SequencerCommitTest` catches it |
+| A gateway ignores a connection's fences | 28 of 2,000 | Connection order, through the Java client |
 | A leader commits an entry of an earlier term by counting copies | 0 of 500 | Only `SequencerFailoverTest` catches it |
 
 ## What the survivors changed
@@ -77,16 +78,41 @@ earlier seeds, but it also failed with `--set relay_window_positions=4096`, and 
 have lifted the limit, so every step waited 300 ms for direct repair. Those results now also run ahead of their turn.
 
 Of 50,000 seeds at `afcf416`, one failed the check of batch time ([batch-time.md](batch-time.md)), and three missed the
-5 s deadline of a healthy cluster. Those three draw a relay window of 32 positions, and remain open.
+5 s deadline of a healthy cluster. Those three draw a relay window of 32 positions. The table has the first diagnosis.
 
 | Seeds | Cause | Passes with |
 |---|---|---|
 | 4004142, 4040651 | The relay delivers only the last 32 outcomes of a burst. The gateway fetches the rest after about 480 ms, but the client's timeout comes first, so each retry finishes 32 more. The first fetch should precede the earliest deadline. | `gateway_outcome_fetch_millis=100` |
 | 4013312 | Under `locks`, a chain of 2,100 transfers outside the window advances only by direct repair. | `relay_window_positions=4096` |
 
-Of 40,000 seeds at `acf2356`, seed 5008617 missed the same deadline, and remains open. It draws `locks` and a client
+Of 40,000 seeds at `acf2356`, seed 5008617 missed the same deadline. It draws `locks` and a client
 timeout of 475 ms, and its retries left 18,000 operations waiting on each replica. Neither setting above cures it. A
-ledger's lag counts executed positions and not decided ones, so the likely cause is that nothing sheds those retries.
+ledger's lag counts executed positions and not decided ones, so the first guess was that nothing sheds those retries.
+
+## The four missed deadlines
+
+For 4004142 and 4040651 the diagnosis held. The first fetch is now due after at most half of the chunk's remaining
+timeout. The allowance for a ledger's lag still applies, so an overloaded ledger gets no more fetches than before.
+
+The other two had one cause, and both guesses were wrong. A relay does decide a chain outside its window, once a repair
+has made the replicas publish their reads again. But its sweep dropped those reads every second, and the chain then stood
+still for two repair rounds, which are 360 ms apart with 18,000 waiting operations. The sweep now skips while operations
+outside the window are being decided, up to 65,536 undecided ones. Every row but the first includes the earlier fetch.
+
+| Option | 4013312 at `afcf416` | 5008617 at `acf2356` |
+|---|---|---|
+| No change | 503 calls unfinished | 2,833 unfinished |
+| After progress, a replica asks the participants about its 16 oldest operations at once | Passes | Passes, by chance |
+| The same with 0.1 to 0.5 ms between those requests, for 16 or 64 operations | Passes (0.5 ms, 16) | 252 to 1,790 unfinished |
+| Also reply with reads before the history lookup, and keep asking for 1 s | Not run | 506 to 843 unfinished |
+| Those requests and the skipped sweep | Not run | 86 to 221 unfinished |
+| **Only the skipped sweep** | Passes | Passes |
+
+Seed 5008617 has almost no margin. Under `locks` each link of its chain costs a round trip to the relay, and with a window
+of 262,144 positions and no fix it still left 180 calls unfinished. A similar seed can therefore miss the deadline without
+a defect. Shedding by decided position was not tried: it would not shorten a chain that is already sequenced, and a
+stalled ledger would make its counterparts shed. Retries of a waiting operation thus still grow the backlog, up to
+`max_undecided_operations`.
 
 ## Options not taken
 
