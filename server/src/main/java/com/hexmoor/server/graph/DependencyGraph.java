@@ -21,6 +21,8 @@ public final class DependencyGraph {
     public static final long NO_LOCATION = -1;
 
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
+    private static final int UNTHROTTLED_ENTRY_COUNT = 16_384;
+    private static final long VISIT_INTERVAL_NANOS_PER_ENTRY = 10_000;
 
     /** Older operations than this many have their legs ordered by a search, so that no search visits them again. */
     private static final int MAX_SEARCHED_OPERATIONS = 16_384;
@@ -51,6 +53,7 @@ public final class DependencyGraph {
     private final Bounds rescanBounds = new Bounds();
 
     private long nextRescanNanos;
+    private long nextVisitNanos;
 
     /** The pools must have no entries yet, and either all or none have {@link PendingSums}. */
     public DependencyGraph(List<QueuePool> pools, boolean publishesReads, Listener listener) {
@@ -214,24 +217,33 @@ public final class DependencyGraph {
         }
         if (nowNanos >= nextRescanNanos) {
             nextRescanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
-            rescan();
+            // Long queues are visited rarely, or a node with many such replicas would do little else.
+            long excessCount = rescan(nowNanos >= nextVisitNanos) - UNTHROTTLED_ENTRY_COUNT;
+            nextVisitNanos = Math.max(nextVisitNanos, nowNanos + excessCount * VISIT_INTERVAL_NANOS_PER_ENTRY);
         }
         return nextRescanNanos;
     }
 
     /** Settles what it can behind the checks that have not moved since the last call, and drains. */
-    public void rescan() {
+    void rescan() {
+        rescan(true);
+    }
+
+    /** Returns the number of entries visited. */
+    private long rescan(boolean visitsEntries) {
         drain();
+        long visitedCount = 0;
         for (QueuePool pool : pools) {
-            pool.trackers.removeIf(tracker -> {
-                tracker.rescan(rescanBounds, this);
+            for (QueueTracker tracker : pool.trackers) {
+                visitedCount += tracker.rescan(rescanBounds, this, visitsEntries);
                 if (!tracker.isBlocked() && !tracker.chained) {
                     tracker.queue.tracker = null;
                 }
-                return tracker.queue.tracker == null;
-            });
+            }
+            pool.trackers.removeIf(tracker -> tracker.queue.tracker == null);
         }
         drain();
+        return visitedCount;
     }
 
     /** Adds the stalled accounts that have limit unsettled checks, or risk more; returns all stalled checks. */

@@ -97,22 +97,27 @@ final class QueueTracker {
         }
     }
 
-    /** If the cursor has not moved since the last call, settles what the bounds allow behind it. O(entries). */
-    void rescan(Bounds bounds, DependencyGraph graph) {
+    /**
+     * If the cursor has not moved since the last call and visitsEntries is set, settles what the bounds allow behind it.
+     * Returns the number of entries visited.
+     */
+    int rescan(Bounds bounds, DependencyGraph graph, boolean visitsEntries) {
         long cursorPosition = cursorId == NONE ? -1 : queue.pool.getEntry(cursorId).position;
         boolean stalled = cursorId != NONE && cursorPosition == cursorPositionAtRescan;
         cursorPositionAtRescan = cursorPosition;
         stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
-        if (!stalled || !changedSinceRescan) {
-            return;
+        if (!stalled || !changedSinceRescan || !visitsEntries) {
+            return 0;
         }
         changedSinceRescan = false;
         bounds.copyFrom(cursorBounds);
-        for (int id = cursorId; id != NONE; ) {
+        int visitedCount = 0;
+        for (int id = cursorId; id != NONE; visitedCount++) {
             Entry entry = queue.pool.getEntry(id);
             settleCheck(entry, bounds, graph);
             id = entry.closes ? NONE : stepOver(entry, bounds);
         }
+        return visitedCount;
     }
 
     /**

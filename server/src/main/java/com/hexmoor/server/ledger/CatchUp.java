@@ -37,6 +37,14 @@ final class CatchUp {
     private int sequencerIndex;
     private int failedSliceCount;
     private long nextSliceNanos;
+    private long lastWorkNanos;
+
+    /**
+     * The clock of all timeouts. It skips this node's long turns, during which replies wait in their sockets: blaming
+     * the siblings would send the replica to the log, whose operations lack outcomes and make the turns longer still.
+     */
+    private long activeNanos;
+
     private @Nullable String problem;
 
     CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, List<NodeConfig> siblings) {
@@ -72,6 +80,12 @@ final class CatchUp {
     }
 
     long doWork(long nowNanos) {
+        activeNanos += Math.min(nowNanos - lastWorkNanos, 2 * IDLE_INTERVAL_NANOS);
+        lastWorkNanos = nowNanos;
+        return nowNanos + (advanceRequests(activeNanos) - activeNanos);
+    }
+
+    private long advanceRequests(long nowNanos) {
         if (positions == null) {
             positions = new SiblingPositions(ledger, peers, siblings, nowNanos + REPLY_TIMEOUT_NANOS);
         }
@@ -105,7 +119,7 @@ final class CatchUp {
         pending = isPending(link) ? null : pending;
     }
 
-    void onSlice(Link link, ByteReader message, long nowNanos) {
+    void onSlice(Link link, ByteReader message) {
         int status = message.readByte();
         boolean advanced = false;
         if (status == Slice.STATUS_OK) {
@@ -121,7 +135,7 @@ final class CatchUp {
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }
         if (isPending(link)) {
-            completeSliceRequest(advanced, nowNanos);
+            completeSliceRequest(advanced, activeNanos);
         }
     }
 

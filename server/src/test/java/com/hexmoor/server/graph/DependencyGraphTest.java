@@ -134,6 +134,26 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     }
 
     @Test
+    void aLongStalledQueueIsVisitedRarely() {
+        int transferCount = 100_000;
+        startAccount(Scheduling.BOUNDS, 100);
+        for (int position = 1; position <= transferCount; position++) {
+            addTransfer(position, -60);
+        }
+        graph.rescanIfDue(10_000_000);
+        graph.rescanIfDue(20_000_000);
+        addTransfer(transferCount + 1, 100_000_000);
+        addTransfer(transferCount + 2, -1);
+        passRemoteLegs(transferCount + 2);
+        passRemoteLegs(transferCount + 1);
+
+        graph.rescanIfDue(500_000_000);
+        assertThat(outcomes).doesNotContainKey(transferCount + 2L);
+        graph.rescanIfDue(1_000_000_000);
+        assertThat(outcomes).containsEntry(transferCount + 2L, Outcome.COMMITTED);
+    }
+
+    @Test
     void chainDeltaCoversOnlyUnpublishedAmounts() {
         startAccount(Scheduling.DEFERRED, 100);
         addTransfer(1, -60);

@@ -68,6 +68,24 @@ class CatchUpTest {
         assertThat(reachedPositions).containsExactly(LOG_POSITION);
     }
 
+    @Test
+    void itsOwnLongTurnsDoNotSendAReplicaToTheLog() {
+        for (int index = 0; index < siblings.size(); index++) {
+            startSibling(index, 500, true);
+            cluster.getMachine(siblings.get(index).index()).pause();
+        }
+        runCatchUp(10 * MILLISECOND);
+        cluster.getMachine(replicas.getFirst().index()).pause();
+        cluster.getScheduler().runFor(2 * SECOND);
+        // The replica's timers run before it has read any reply.
+        cluster.getMachine(replicas.getFirst().index()).resume();
+        cluster.getScheduler().runFor(100 * MILLISECOND);
+        siblings.forEach(sibling -> cluster.getMachine(sibling.index()).resume());
+        cluster.getScheduler().runFor(SECOND);
+
+        assertThat(reachedPositions).containsExactly(500L, LOG_POSITION);
+    }
+
     private void startSibling(int index, long position, boolean servesHistory) {
         cluster.getMachine(siblings.get(index).index()).start(runtime -> {
             var history = new History(runtime, "history", 0);
@@ -113,7 +131,7 @@ class CatchUpTest {
                     switch (message.readByte()) {
                         case MessageType.POSITION -> catchUp.onPosition(link, message.readVarint());
                         case MessageType.HISTORY -> catchUp.onHistory(link, message);
-                        default -> catchUp.onSlice(link, message, runtime.getNanoTime());
+                        default -> catchUp.onSlice(link, message);
                     }
                     if (inbox.getCursor().position() > previousPosition) {
                         reachedPositions.add(inbox.getCursor().position());
