@@ -114,6 +114,27 @@ a defect. Shedding by decided position was not tried: it would not shorten a cha
 stalled ledger would make its counterparts shed. Retries of a waiting operation thus still grow the backlog, up to
 `max_undecided_operations`.
 
+## 205,000 seeds with leaf relays and a busy leader
+
+A third of these seeds draw leaf relays, a busy leader or both. None gave a wrong answer, a lost result or a wrong order.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `703f149` | 40,000 from 6200000 | 6210998 |
+| `654c69f` | 30,000 from 6400000 | None |
+| `654c69f` | 100,000 from 7000000 | 7020694, 7080477 |
+| `38b954e` | 35,000 from 7100000 | None |
+
+All three missed the 5 s deadline of a healthy cluster, and remain open. Each draws `locks` and a long chain, passes with
+`scheduling=deferred`, and leaves more calls unfinished without the two fixes above. The time for each link of the chain
+is the likely limit. A large window helps the first two, so a chain outside the window is still slower than one inside.
+
+| Seed | Unfinished calls | Draws | With one setting changed |
+|---|---|---|---|
+| 6210998 | 517 | Leaves, which flush every 8.4 ms here | Passes with `relay_direct_nodes=6`; 70 unfinished with a window of 262,144 |
+| 7020694 | 1,144 | 827 µs between a relay's messages, a window of 512 | Passes with `relay_message_interval_micros=10`; 36 unfinished with the large window |
+| 7080477 | 1,903 | Leaves, and `relay_evaluation=off` | 588 unfinished with `relay_direct_nodes=6`; 1,832 with the large window |
+
 ## Options not taken
 
 | Option | Why not |
