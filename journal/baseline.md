@@ -33,3 +33,18 @@ bin/hexmoor bench --accounts 3000000 --rate max --window $WINDOW --warm-up 5 --d
 A window of 200 is bound by latency on both. A larger one only lengthens the baseline's lock queues, so the medians at
 the larger windows differ 42-fold. Loopback favours the baseline: with a round trip of 2.5 ms, locks sustain about 1,000
 transfers a second ([scheduling rules](scheduling-rules.md)).
+
+## Commit `bf93e40` against `22b9268`
+
+The two ran alternately, three times each, on the same packed cluster. Every run verified and refused nothing.
+
+```sh
+bin/hexmoor bench --accounts 1000000 --rate max --window 40000 --duration 12
+```
+
+| Commit | Transfers a second | p99, ms | p99 of reads, ms | Longest gap, ms |
+|---|---|---|---|---|
+| `bf93e40` | 972,725; 1,026,095; 1,075,185 | 101.8; 169.5; 164.1 | 171.6; 70.7; 66.6 | 48; 98; 103 |
+| `22b9268` | 1,276,701; 1,123,230; 1,174,236 | 162.8; 171.6; 185.7 | 84.5; 111.5; 92.9 | 127; 99; 154 |
+
+The median rate rose by 14%. The tail latency did not improve.

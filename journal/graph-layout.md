@@ -116,6 +116,14 @@ The nearly empty pair got slower, and misses the aim. There every debit is unset
 entries, and the cursor evaluates it again; the profile is flat. A whole replica on `tight-makers` ran 1.16-1.80
 million transfers/s before and 1.12-2.09 after, in three alternating runs on a busy machine, so no change is shown.
 
+Commits `bf93e40` and `22b9268` alternately, three runs each on eight pinned cores of an idle machine, with all of the changes
+above. The ratio is taken within each run.
+
+| Measure | Spread over accounts | One funded pair | One nearly empty pair |
+|---|---|---|---|
+| 10,000 transfers, ms | 1.84 (1.79-2.02) to 1.08 (1.05-1.11) | 1.39 (1.31-1.58) to 0.87 (0.83-0.88) | 2.02 (2.01-2.15) to 2.46 (2.44-2.49) |
+| Cost of a leg at 100,000 over that at 1,000 | 1.99 (1.78-2.34) to 1.17 (0.96-1.26) | 1.07 (1.04-1.32) to 1.02 (0.99-1.05) | 1.12 (1.03-1.14) to 1.12 (1.05-1.49) |
+
 ## Wrong guesses
 
 - The layout was expected to speed up every case. It helps only where the graph leaves the cache. In cache, the profile

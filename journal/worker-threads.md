@@ -109,6 +109,14 @@ graph's log.
 | After, the last 6 million transfers | 2.31 (2.08-2.34) | 4.30 (3.76-4.55) | 1.9 |
 | After, the median slice | 1.75 ms | 0.90 ms | 1.9 |
 
+The same command on tmpfs and eight pinned cores of another idle machine, with the early compaction. All twelve runs have the
+same state hash. One worker's ranges overlap, so these runs show no gain for it.
+
+| Commit | One worker | Four workers | Ratio |
+|---|---|---|---|
+| `bf93e40` | 1.86 (1.79-2.03) | 2.41 (2.28-2.81) | 1.3 |
+| `22b9268` | 2.13 (1.67-2.40) | 3.78 (3.77-4.43) | 1.8 |
+
 On four cores of a busy machine, with `adaptive_workers` on, four workers went from 1.89 (1.21-2.21) to 2.46 (2.34-2.55).
 There the workers share their cores with the history, the id index and the compiler.
 
