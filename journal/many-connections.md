@@ -51,6 +51,22 @@ gateways' node threads. Neither limits the rate, so a sending thread now takes 5
 halves its packets. The default connections were unbalanced, though: four instances with two threads made eight connections, so two
 of six gateways got twice the load. The count is now a multiple of both.
 
+## HTTP before and after
+
+`bin/benchmark-http --duration 5` on an idle 32-core machine, with three ledgers, the gateway pinned to four cores after its
+start, and everything else on the other 28. Commit `5500c54` alternated with `22b9268` in the first three pairs, and with
+`04360de` in the others, on another machine. The host was contended during the fourth pair. Figures are committed transfers/s.
+
+| Request | Commit | Each run | Median without the fourth |
+|---|---|---|---|
+| 1,000 transfers, 16 connections | Before | 441,800; 462,600; 522,000; 259,000; 489,800; 447,200 | 462,600 |
+| | After | 416,000; 404,600; 439,800; 303,000; 451,000; 445,800 | 439,800 |
+| One transfer, 256 connections | Before | 19,693; 18,486; 18,827; 11,947; 21,948; 19,470 | 19,470 |
+| | After | 20,320; 18,206; 17,129; 14,969; 20,219; 18,096 | 18,206 |
+
+The medians fell by 5% and 6%, and the ranges overlap. A small regression is possible in both modes; its cause was not
+investigated.
+
 ## Wrong guesses, and what is left
 
 - We expected scans over connections, or their timers. An idle connection has neither in the client, and one tick a second
