@@ -92,6 +92,27 @@ For the slow leader we considered trying each sequencer in turn, which costs a g
 time, which misses a slow network. Comparing the leader's round trips with the followers' needs neither. In the runs
 that set its threshold we measured placement times, not the pings themselves.
 
+**It has not yet fired on real machines, and it missed one slow leader.** With steal of 108%, that leader carried 820,000/s
+for 17 s and stayed. Followers' round trips are 3 to 7 ms under load, so the threshold is about 12 ms; we have no pings from
+that run. Only the simulator shows a transfer.
+
+## Where 2,000,000/s stands
+
+| Machines | Acknowledged | Latency | What bound it |
+|---|---|---|---|
+| 269 cores, 20 s, unverified; zone 2 was catching up | All | p50 31 ms, p99 88 ms; 49 ms at the gateways in a typical 2 s | Leader output 234 MB/s; placement p99 23 ms |
+| 256 cores, 12 s, leader with 62% steal | 1,760,000/s | p50 47 ms | One follower's stream fell behind |
+| The same machines, leader with 16% steal, 60 s, verified | 1,870,000/s | p50 36 ms; 46 to 96 ms at p99 in the seconds without refusals | Shedding; we did not record which stage asked for it |
+
+USD's node thread was 43 to 65% busy in the last run, the roots' 58 to 63% and the leader's 32%. The leader sent 227 MB/s
+with its tunnel threads at 70% and 58%. Every follower and root needs one stream of 75 MB/s, and in four runs a follower that had
+fallen behind received only 31 to 66 MB/s, in full-size packets. So the likely limit is one stream between two of these machines.
+
+**A follower feeding the leader's relay** (`leader_busy_bytes_per_second`) cut the leader's output from 196 to 117 MB/s and
+gained nothing: 1,700,000/s against 1,760,000/s, with another leader and a follower that was still catching up. With one
+slow follower, the other fed all three relays, and the cluster acknowledged 1,380,000/s at p50 266 ms. It is off by default.
+Replicating chunks from the gateways would divide each stream by the number of gateways; it is not built, and is the next step.
+
 ## Wrong guesses
 
 - The relay was estimated at 80 ns a transfer and measured at 750. On these machines a cache miss costs over 100 ns, a
@@ -102,6 +123,6 @@ that set its threshold we measured placement times, not the pings themselves.
 
 ## What we would try next
 
-An FX record goes whole to each participant, which is 45 of the relay's 70 bytes a transfer. Sending only the local legs
+Besides replicating chunks from the gateways: an FX record goes whole to each participant, which is 45 of the relay's 70 bytes a transfer. Sending only the local legs
 and a digest would halve that, but the id check could then no longer compare stored records. Two relays a zone, each
 with half the ledgers, would halve each burst at the cost of one more hop for FX.
