@@ -80,7 +80,7 @@ final class CatchUp {
     }
 
     long doWork(long nowNanos) {
-        activeNanos += Math.min(nowNanos - lastWorkNanos, 2 * IDLE_INTERVAL_NANOS);
+        activeNanos = toActiveNanos(nowNanos);
         lastWorkNanos = nowNanos;
         return nowNanos + (advanceRequests(activeNanos) - activeNanos);
     }
@@ -119,7 +119,7 @@ final class CatchUp {
         pending = isPending(link) ? null : pending;
     }
 
-    void onSlice(Link link, ByteReader message) {
+    void onSlice(Link link, ByteReader message, long nowNanos) {
         int status = message.readByte();
         boolean advanced = false;
         if (status == Slice.STATUS_OK) {
@@ -135,8 +135,12 @@ final class CatchUp {
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }
         if (isPending(link)) {
-            completeSliceRequest(advanced, activeNanos);
+            completeSliceRequest(advanced, toActiveNanos(nowNanos));
         }
+    }
+
+    private long toActiveNanos(long nowNanos) {
+        return activeNanos + Math.min(nowNanos - lastWorkNanos, 2 * IDLE_INTERVAL_NANOS);
     }
 
     private boolean isPending(Link link) {

@@ -90,7 +90,7 @@ public final class LedgerNode implements Node {
                 case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
                 case MessageType.FETCH_POSITION -> replica.onFetchPosition(link);
                 case MessageType.POSITION -> replica.catchUp.onPosition(link, message.readVarint());
-                case MessageType.SLICE -> replica.catchUp.onSlice(link, message);
+                case MessageType.SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.QUERY -> replica.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);
             }

@@ -131,7 +131,7 @@ class CatchUpTest {
                     switch (message.readByte()) {
                         case MessageType.POSITION -> catchUp.onPosition(link, message.readVarint());
                         case MessageType.HISTORY -> catchUp.onHistory(link, message);
-                        default -> catchUp.onSlice(link, message);
+                        default -> catchUp.onSlice(link, message, runtime.getNanoTime());
                     }
                     if (inbox.getCursor().position() > previousPosition) {
                         reachedPositions.add(inbox.getCursor().position());
