@@ -7,6 +7,7 @@ import com.hexmoor.server.process.ClusterStatus.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Renders a cluster's status for an operator: roles, ledgers, and then what is wrong. */
@@ -65,7 +66,14 @@ final class StatusSummary {
             problems.add("no sequencer leads, so new transfers are refused with sequencer_unavailable");
         }
         for (Role role : List.of(Role.RELAY, Role.GATEWAY)) {
-            if (findNodes(role).noneMatch(NodeReport::up)) {
+            // A zone's first relay is its root, without which the leaves are useless.
+            Stream<NodeReport> candidates = role == Role.RELAY
+                    ? findNodes(role)
+                            .collect(Collectors.toMap(NodeReport::zone, node -> node, (root, _) -> root))
+                            .values()
+                            .stream()
+                    : findNodes(role);
+            if (candidates.noneMatch(NodeReport::up)) {
                 problems.add("no " + role.getName() + " is up, so no request is answered");
             }
         }
