@@ -114,6 +114,9 @@ a defect. Shedding by decided position was not tried: it would not shorten a cha
 stalled ledger would make its counterparts shed. Retries of a waiting operation thus still grow the backlog, up to
 `max_undecided_operations`.
 
+That margin showed at `38b954e`, where the seed failed: the new clock of `CatchUp` read the previous turn's time when a reply
+arrived, and so shortened an idle wait. With the arrival's time, the seed's trace hash equals that at `654c69f` again.
+
 ## 205,000 seeds with leaf relays and a busy leader
 
 A third of these seeds draw leaf relays, a busy leader or both. None gave a wrong answer, a lost result or a wrong order.
