@@ -44,7 +44,7 @@ a replaced machine (in the third run, a wiped one).
 The simulator missed both, because its backlogs are too small for the number of rounds to matter. Run 3 lacked one later
 change, the gateway's pacing of closed loops.
 
-Two more runs used 22 machines, with a leaf relay in each zone. They added a paused leaf and a sequencer's clock an hour
+Three more runs used 22 machines, with a leaf relay in each zone. They added a paused leaf and a sequencer's clock an hour
 ahead, and a fifteenth promise, the order of retries. A review of the changes before them found one real fault in that
 order: a refusal for a connection's limit fenced nothing while a ledger had a saturated account.
 
@@ -52,8 +52,9 @@ order: a refusal for a connection's limit fenced nothing while a ledger had a sa
 |---|---|---|
 | 4, at `654c69f` | All 15 held, on 45.4 million results | The full rate after 21 s. The standby, with 40 ledgers on one thread, answered nothing for about seven minutes: half of its time went to rescans, and a quarter to repair rounds. |
 | 5, at `38b954e`, with the same faults | All 15 held, on 44.7 million results | A gap of 17.5 s, restart included, and the full rate 2 s later. The standby answered the first check. |
+| 6, at `69cfc68`, after a correction to that change | All 15 held, on 45.3 million results | A gap of 15.8 s. The standby answered the first check. |
 
-Between them, rescans of long queues became rarer, and a catch-up's timeouts stopped counting the node's own long turns.
+Between runs 4 and 5, rescans of long queues became rarer, and a catch-up's timeouts stopped counting the node's own long turns.
 The second cause is inferred: it is run 2's fault again, which a simplification of `CatchUp` had let back in, and we did not
 observe which source the standby used. The two changes were not measured apart.
 
