@@ -117,7 +117,7 @@ stalled ledger would make its counterparts shed. Retries of a waiting operation 
 That margin showed at `38b954e`, where the seed failed: the new clock of `CatchUp` read the previous turn's time when a reply
 arrived, and so shortened an idle wait. With the arrival's time, the seed's trace hash equals that at `654c69f` again.
 
-## 205,000 seeds with leaf relays and a busy leader
+## 255,000 seeds with leaf relays and a busy leader
 
 A third of these seeds draw leaf relays, a busy leader or both. None gave a wrong answer, a lost result or a wrong order.
 
@@ -127,6 +127,7 @@ A third of these seeds draw leaf relays, a busy leader or both. None gave a wron
 | `654c69f` | 30,000 from 6400000 | None |
 | `654c69f` | 100,000 from 7000000 | 7020694, 7080477 |
 | `38b954e` | 35,000 from 7100000 | None |
+| `a191a23` | 50,000 from 7200000 | None |
 
 All three missed the 5 s deadline of a healthy cluster, and remain open. Each draws `locks` and a long chain, passes with
 `scheduling=deferred`, and leaves more calls unfinished without the two fixes above. The time for each link of the chain
