@@ -1,15 +1,14 @@
 package com.hexmoor.server.graph;
 
+import static com.hexmoor.server.graph.PublishedLink.publishLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,8 +25,6 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     private static final int OWN_RANK = Rank.FIRST_LEG + 1;
     private static final int OWN_FAILURE = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 1);
     private static final long FAILED = LegRead.encodeFailure(Outcome.ACCOUNT_FROZEN);
-
-    private record Link(long position, long delta, boolean unsettled) {}
 
     private final Map<Long, Integer> outcomes = new HashMap<>();
     private DependencyGraph graph;
@@ -158,15 +155,17 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         startAccount(Scheduling.DEFERRED, 100);
         addTransfer(1, -60);
         addTransfer(2, -60);
-        assertThat(publishLinks()).containsExactly(new Link(1, 100, false), new Link(2, 0, true));
-        assertThat(publishLinks()).isEmpty();
+        assertThat(publishLinks(publisher))
+                .containsExactly(new PublishedLink(1, 100, false), new PublishedLink(2, 0, true));
+        assertThat(publishLinks(publisher)).isEmpty();
         addTransfer(3, 7);
         queue.addCommitted(2);
         addTransfer(4, -30);
         passRemoteLegs(3);
         addRemoteRead(2, 0, FAILED);
         addTransfer(5, -30);
-        assertThat(publishLinks()).containsExactly(new Link(4, 9, false), new Link(5, 0, true));
+        assertThat(publishLinks(publisher))
+                .containsExactly(new PublishedLink(4, 9, false), new PublishedLink(5, 0, true));
     }
 
     @Test
@@ -175,10 +174,11 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         addTransfer(1, -10);
         addTransfer(2, -60);
         addTransfer(3, -60);
-        publishLinks();
+        publishLinks(publisher);
         passRemoteLegs(1);
         publisher.restart();
-        assertThat(publishLinks()).containsExactly(new Link(2, 90, false), new Link(3, 0, true));
+        assertThat(publishLinks(publisher))
+                .containsExactly(new PublishedLink(2, 90, false), new PublishedLink(3, 0, true));
     }
 
     @Test
@@ -299,28 +299,5 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
             graph.addRemoteReads(decision, reads.getArray(), 0, reads.getLength());
             graph.drain();
         }
-    }
-
-    private List<Link> publishLinks() {
-        var stream = new ResultStream();
-        publisher.publishChains(stream);
-        var bytes = new ByteWriter();
-        stream.drainTo(bytes);
-        var links = new ArrayList<Link>();
-        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
-            @Override
-            public void onChainLink(
-                    long position,
-                    long account,
-                    long delta,
-                    long amount,
-                    int rank,
-                    int code,
-                    long minimum,
-                    long maximum) {
-                links.add(new Link(position, delta, code != Entry.SETTLED));
-            }
-        });
-        return links;
     }
 }

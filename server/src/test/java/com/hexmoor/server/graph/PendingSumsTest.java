@@ -1,11 +1,10 @@
 package com.hexmoor.server.graph;
 
+import static com.hexmoor.server.graph.PublishedLink.publishLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +108,9 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
                     decision,
                     getQueue(account)
                             .append(position, -101, Rank.FIRST_LEG, Outcome.INSUFFICIENT_FUNDS, 101, Long.MAX_VALUE));
-            List<Long> linkPositions = publishLinkPositions();
+            List<Long> linkPositions = publishLinks(publisher).stream()
+                    .map(PublishedLink::position)
+                    .toList();
             assertThat(linkPositions.getLast()).isEqualTo(position);
             assertThat(linkPositions.stream().sorted().toList())
                     .isEqualTo(LongStream.rangeClosed(1, position)
@@ -197,28 +198,5 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
         var reads = new ByteWriter().writeByte(rank).writeSignedVarint(read);
         graph.addRemoteReads(decision, reads.getArray(), 0, reads.getLength());
         graph.drain();
-    }
-
-    private List<Long> publishLinkPositions() {
-        var stream = new ResultStream();
-        publisher.publishChains(stream);
-        var bytes = new ByteWriter();
-        stream.drainTo(bytes);
-        var positions = new ArrayList<Long>();
-        ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
-            @Override
-            public void onChainLink(
-                    long position,
-                    long account,
-                    long delta,
-                    long amount,
-                    int rank,
-                    int code,
-                    long minimum,
-                    long maximum) {
-                positions.add(position);
-            }
-        });
-        return positions;
     }
 }
