@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.process.ClusterStatus;
 import com.hexmoor.server.process.ClusterStatus.NodeReport;
@@ -7,7 +8,6 @@ import com.hexmoor.server.process.ClusterStatus.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Renders a cluster's status for an operator: roles, ledgers, and then what is wrong. */
@@ -66,12 +66,9 @@ final class StatusSummary {
             problems.add("no sequencer leads, so new transfers are refused with sequencer_unavailable");
         }
         for (Role role : List.of(Role.RELAY, Role.GATEWAY)) {
-            // A zone's first relay is its root, without which the leaves are useless.
+            // A leaf relay is useless without its root.
             Stream<NodeReport> candidates = role == Role.RELAY
-                    ? findNodes(role)
-                            .collect(Collectors.toMap(NodeReport::zone, node -> node, (root, _) -> root))
-                            .values()
-                            .stream()
+                    ? RelayTree.findRoots(findNodes(role).toList(), NodeReport::zone).stream()
                     : findNodes(role);
             if (candidates.noneMatch(NodeReport::up)) {
                 problems.add("no " + role.getName() + " is up, so no request is answered");

@@ -2,9 +2,9 @@ package com.hexmoor.server.config;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /**
  * The relays of each zone. The first is the root, and any others are its leaves. The busiest ledger nodes connect to
@@ -22,27 +22,35 @@ public record RelayTree(ClusterConfig cluster) {
         return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : Math.max(MIN_LEAVES, ledgerNodeCount / NODES_PER_LEAF);
     }
 
+    /** Returns the roots among relays. Both lists are in index order. */
+    public static <T> List<T> findRoots(List<T> relays, Function<T, Integer> getZone) {
+        var rootsByZone = new LinkedHashMap<Integer, T>();
+        relays.forEach(relay -> rootsByZone.putIfAbsent(getZone.apply(relay), relay));
+        return List.copyOf(rootsByZone.values());
+    }
+
     public NodeConfig getRoot(int zone) {
         return findRelays(zone).getFirst();
     }
 
     /** Returns the roots in index order. */
     public List<NodeConfig> findRoots() {
-        return IntStream.range(0, ClusterConfig.ZONE_COUNT)
-                .mapToObj(this::getRoot)
-                .sorted(Comparator.comparingInt(NodeConfig::index))
-                .toList();
+        return findRoots(cluster.findNodes(Role.RELAY), NodeConfig::zone);
     }
 
     /** Returns the relays through which node reaches the root of zone, the preferred one first. */
     public List<NodeConfig> findRoutes(NodeConfig node, int zone) {
         List<NodeConfig> relays = findRelays(zone);
-        // A zone's nodes are ranked by their busiest ledgers, and dealt to the leaves in turn.
+        if (relays.size() == 1) {
+            return relays;
+        }
+        // A zone's nodes are ranked by their busiest ledgers, and assigned to the leaves round-robin.
+        int busiestLedger = Collections.min(node.ledgers());
         int rank = (int) cluster.nodes().stream()
                 .filter(other -> other.role().hostsReplicas() && other.zone() == node.zone())
-                .filter(other -> Collections.min(other.ledgers()) < Collections.min(node.ledgers()))
+                .filter(other -> Collections.min(other.ledgers()) < busiestLedger)
                 .count();
-        if (relays.size() == 1 || rank < cluster.settings().getInt("relay_direct_nodes", 6)) {
+        if (rank < cluster.settings().getInt("relay_direct_nodes", 6)) {
             return List.of(relays.getFirst());
         }
         var routes = new ArrayList<>(relays.subList(1, relays.size()));

@@ -59,7 +59,7 @@ final class FeedClient {
             case FeedProtocol.RESULTS -> {
                 ByteReader results = message.readSection();
                 if (relay == source) {
-                    replica.queueResults(results);
+                    replica.inbox.addResults(results);
                 } else {
                     replica.executor.applyResults(results);
                 }

@@ -5,6 +5,7 @@ import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
 final class Inbox {
@@ -27,7 +28,10 @@ final class Inbox {
     /** A reply is executed in pieces of about this size, so that it does not hold up the node's other replicas. */
     private static final int HISTORY_ITEM_BYTES = 256 << 10;
 
-    private final ArrayDeque<Item> items = new ArrayDeque<>();
+    /** The oldest items, which {@link #takeEarlyResults} has passed. They precede newerItems. */
+    private final ArrayDeque<Item> scannedItems = new ArrayDeque<>();
+
+    private final ArrayDeque<Item> newerItems = new ArrayDeque<>();
     private LogCursor cursor = LogCursor.START;
     private long byteCount;
 
@@ -46,7 +50,7 @@ final class Inbox {
     }
 
     boolean isEmpty() {
-        return items.isEmpty();
+        return scannedItems.isEmpty() && newerItems.isEmpty();
     }
 
     /** Adds the slice if it starts at the cursor, and returns whether it does. */
@@ -78,14 +82,37 @@ final class Inbox {
         return true;
     }
 
+    /** Queues results behind the slices that they may refer to. */
+    void addResults(ByteReader results) {
+        add(new ResultsItem(results, results.getRemaining()));
+    }
+
     void add(Item item) {
-        items.add(item);
+        newerItems.add(item);
         byteCount += item.getByteCount() + ITEM_OVERHEAD_BYTES;
     }
 
     Item remove() {
-        Item item = items.remove();
+        Item item = scannedItems.isEmpty() ? newerItems.remove() : scannedItems.remove();
         byteCount -= item.getByteCount() + ITEM_OVERHEAD_BYTES;
         return item;
+    }
+
+    /**
+     * Returns the oldest results that it has not returned before, or null. Results at the head leave the inbox. Any
+     * others also keep their turn, because they may refer to the slices ahead of them.
+     */
+    @Nullable
+    ByteReader takeEarlyResults() {
+        while (!newerItems.isEmpty()) {
+            scannedItems.add(newerItems.remove());
+            if (scannedItems.getLast() instanceof ResultsItem(ByteReader results, int resultBytes)) {
+                if (scannedItems.size() == 1) {
+                    remove();
+                }
+                return new ByteReader().wrap(results.getArray(), results.getOffset(), resultBytes);
+            }
+        }
+        return null;
     }
 }

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.CoalescedMessage;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.FeedProtocol;
@@ -10,9 +11,6 @@ import java.util.List;
 
 /** A ledger node's link to one relay, and what the relay last said. A new link gets a new instance. */
 final class RelayConnection {
-    /** A relay that has not read this much is paused; closing the link bounds the memory. */
-    private static final long MAX_QUEUED_BYTES = 32 << 20;
-
     private final List<NodeConfig> routes;
     private final int routeIndex;
     private boolean heard;
@@ -20,7 +18,7 @@ final class RelayConnection {
     final long createdNanos;
     long windowStart;
 
-    private final ByteWriter message = new ByteWriter().writeByte(MessageType.PUBLICATION);
+    private final CoalescedMessage message;
     private final long silenceTimeoutNanos;
     private long liveSinceNanos;
     private long liveUntilNanos;
@@ -30,6 +28,7 @@ final class RelayConnection {
         this.routes = routes;
         this.routeIndex = routeIndex;
         link = runtime.connect(routes.get(routeIndex).index());
+        message = new CoalescedMessage(link, MessageType.PUBLICATION);
         createdNanos = runtime.getNanoTime();
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
     }
@@ -59,16 +58,10 @@ final class RelayConnection {
 
     /** Starts a section of the next message, and returns the writer for its body. */
     ByteWriter addSection(int kind, int ledger) {
-        return message.writeByte(kind).writeVarint(ledger);
+        return message.getWriter().writeByte(kind).writeVarint(ledger);
     }
 
     void flush() {
-        if (message.getLength() > 1) {
-            link.send(message);
-            message.truncate(1);
-            if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
-                link.close();
-            }
-        }
+        message.flush();
     }
 }

@@ -19,7 +19,6 @@ import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -49,10 +48,6 @@ final class Replica implements ReplicaView {
     private final BalanceReader balances;
     private final List<AccountCapture> captures = new ArrayList<>();
     private final int maxUndecidedCount;
-
-    /** The results in the inbox that have not been applied ahead of their turn. */
-    private final ArrayDeque<ByteReader> queuedResults = new ArrayDeque<>();
-
     private final int maxUnsettledPerAccount;
     private final long maxUnwrittenBytes;
 
@@ -121,12 +116,6 @@ final class Replica implements ReplicaView {
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
-    }
-
-    /** Queues results behind the slices that they may refer to. */
-    void queueResults(ByteReader results) {
-        inbox.add(new Inbox.ResultsItem(results, results.getRemaining()));
-        queuedResults.add(results);
     }
 
     void onFetchPosition(Link link) {
@@ -228,17 +217,14 @@ final class Replica implements ReplicaView {
 
     private long executeInput(long nowNanos, boolean diskFull) {
         for (int executedBytes = 0; isRecovering() || !inbox.isEmpty(); ) {
-            // The results that would lift the cap wait behind slices. They also keep their turn, for those slices.
-            while (executor.graph.getUndecidedCount() > maxUndecidedCount && !queuedResults.isEmpty()) {
-                ByteReader results = queuedResults.remove();
-                executor.applyResults(
-                        new ByteReader().wrap(results.getArray(), results.getOffset(), results.getRemaining()));
+            // The results that would lift the cap may wait behind slices.
+            ByteReader earlyResults = isAboveCap() ? inbox.takeEarlyResults() : null;
+            if (earlyResults != null) {
+                executor.applyResults(earlyResults);
+                continue;
             }
             // The cap on undecided operations cannot deadlock: every participant has executed the oldest one.
-            if (diskFull
-                    || idIndex.isBacklogged()
-                    || history.getUnwrittenBytes() > maxUnwrittenBytes
-                    || executor.graph.getUndecidedCount() > maxUndecidedCount) {
+            if (diskFull || idIndex.isBacklogged() || history.getUnwrittenBytes() > maxUnwrittenBytes || isAboveCap()) {
                 return nowNanos + BLOCKED_INTERVAL_NANOS;
             }
             if (executedBytes >= TURN_BYTES) {
@@ -247,6 +233,10 @@ final class Replica implements ReplicaView {
             executedBytes += isRecovering() ? replayHistory() : executeItem(nowNanos);
         }
         return Long.MAX_VALUE;
+    }
+
+    private boolean isAboveCap() {
+        return executor.graph.getUndecidedCount() > maxUndecidedCount;
     }
 
     private int replayHistory() {
@@ -269,12 +259,7 @@ final class Replica implements ReplicaView {
                 executor.decider.repairNanos = nowNanos;
                 executor.executeRecords(records.bytes(), records.offset(), records.getByteCount(), -1);
             }
-            case Inbox.ResultsItem results -> {
-                if (results.results().equals(queuedResults.peek())) {
-                    queuedResults.remove();
-                }
-                executor.applyResults(results.results());
-            }
+            case Inbox.ResultsItem results -> executor.applyResults(results.results());
             case Inbox.BalancesItem reads -> balances.read(reads.request());
         }
         return item.getByteCount();

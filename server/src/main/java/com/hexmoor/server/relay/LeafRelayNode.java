@@ -3,13 +3,13 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.runtime.CoalescedMessage;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.FeedProtocol;
-import com.hexmoor.server.wire.MessageType;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class LeafRelayNode implements Node {
             message.readByte();
             Trunk.decodeItems(message, this::sendToNode);
         } else if (trunk.link.isOpen()) {
-            long channel = channelsByLink.computeIfAbsent(link, this::openChannel);
+            long channel = getOrOpenChannel(link);
             trunk.addMessage(channel, link.getPeer(), message.getArray(), message.getOffset(), message.getRemaining());
         } else {
             link.close();
@@ -93,14 +93,17 @@ public final class LeafRelayNode implements Node {
 
     private Trunk openTrunk() {
         hasHeardRoot = false;
-        Link link = links.getLink(root.index());
-        link.send(new byte[] {MessageType.MULTIPLEXED}, 0, 1);
-        return new Trunk(link);
+        return new Trunk(links.getLink(root.index()));
     }
 
-    private long openChannel(Link link) {
-        linksByChannel.put(++lastChannel, link);
-        return lastChannel;
+    private long getOrOpenChannel(Link link) {
+        Long channel = channelsByLink.get(link);
+        if (channel == null) {
+            channel = ++lastChannel;
+            channelsByLink.put(link, channel);
+            linksByChannel.put(channel, link);
+        }
+        return channel;
     }
 
     private void sendToNode(long channel, int peer, ByteReader message) {
@@ -108,7 +111,7 @@ public final class LeafRelayNode implements Node {
         if (link == null) {
             return;
         }
-        if (message.hasRemaining() && link.getQueuedBytes() <= Trunk.MAX_QUEUED_BYTES) {
+        if (message.hasRemaining() && link.getQueuedBytes() <= CoalescedMessage.MAX_QUEUED_BYTES) {
             link.send(message.getArray(), message.getOffset(), message.getRemaining());
         } else {
             link.close();

@@ -3,7 +3,6 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
-import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +80,7 @@ final class Leaves {
     }
 
     void onMultiplexed(Link link, ByteReader items) {
-        Leaf leaf = leaves.computeIfAbsent(link, Leaves::acceptLeaf);
+        Leaf leaf = leaves.computeIfAbsent(link, Leaf::new);
         Trunk.decodeItems(items, (number, peer, message) -> {
             if (number > leaf.lastChannel) {
                 leaf.lastChannel = number;
@@ -109,11 +108,5 @@ final class Leaves {
             receiver.onClosed(closedChannels.remove());
         }
         leaves.values().forEach(leaf -> leaf.trunk.flush());
-    }
-
-    private static Leaf acceptLeaf(Link link) {
-        // The reply makes a leaf ready even if no ledger node uses it.
-        link.send(new byte[] {MessageType.MULTIPLEXED}, 0, 1);
-        return new Leaf(link);
     }
 }

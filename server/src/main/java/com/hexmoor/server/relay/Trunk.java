@@ -2,6 +2,7 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CoalescedMessage;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.MessageType;
 
@@ -16,19 +17,19 @@ import com.hexmoor.server.wire.MessageType;
  * The leaf numbers its channels from 1, in the order of their first messages.
  */
 final class Trunk {
-    /** A peer that has not read this much is paused; closing the link bounds the memory. */
-    static final long MAX_QUEUED_BYTES = 32 << 20;
-
     @FunctionalInterface
     interface ItemHandler {
         void onItem(long channel, int peer, ByteReader message);
     }
 
     final Link link;
-    private final ByteWriter output = new ByteWriter().writeByte(MessageType.MULTIPLEXED);
+    private final CoalescedMessage output;
 
+    /** Greets the other end with an empty message, so that a leaf becomes ready even if no ledger node uses it. */
     Trunk(Link link) {
         this.link = link;
+        output = new CoalescedMessage(link, MessageType.MULTIPLEXED);
+        output.send();
     }
 
     static void decodeItems(ByteReader in, ItemHandler handler) {
@@ -38,27 +39,25 @@ final class Trunk {
     }
 
     void addMessage(long channel, int peer, byte[] bytes, int offset, int length) {
-        if (output.getLength() + length > Link.MAX_MESSAGE_BYTES / 4) {
+        if (output.getWriter().getLength() + length > Link.MAX_MESSAGE_BYTES / 4) {
             flush();
         }
-        output.writeVarint(channel).writeVarint(peer).writeVarint(length).writeBytes(bytes, offset, length);
+        startItem(channel, peer, length).writeBytes(bytes, offset, length);
     }
 
     void addClose(long channel, int peer) {
-        output.writeVarint(channel).writeVarint(peer).writeVarint(0);
+        startItem(channel, peer, 0);
     }
 
     boolean hasOutput() {
-        return output.getLength() > 1;
+        return output.hasOutput();
     }
 
     void flush() {
-        if (hasOutput()) {
-            link.send(output);
-            output.truncate(1);
-            if (link.getQueuedBytes() > MAX_QUEUED_BYTES) {
-                link.close();
-            }
-        }
+        output.flush();
+    }
+
+    private ByteWriter startItem(long channel, int peer, int byteCount) {
+        return output.getWriter().writeVarint(channel).writeVarint(peer).writeVarint(byteCount);
     }
 }
