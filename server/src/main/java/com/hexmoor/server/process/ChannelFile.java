@@ -15,10 +15,12 @@ final class ChannelFile implements DiskFile {
     /** FileChannel copies through a direct buffer of the transfer's size, which each thread then retains. */
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
+    static final int WRITEBACK_CHUNK_BYTES = 128 << 10;
+
     private final Path path;
     private final FileChannel channel;
     private final Consumer<Throwable> onFatalError;
-    private @Nullable ReadAhead readAhead;
+    private @Nullable PageCacheHints hints;
 
     ChannelFile(Path path, FileChannel channel, Consumer<Throwable> onFatalError) {
         this.path = path;
@@ -58,7 +60,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void prefetch(long fileOffset, int length) {
-        ReadAhead opened = length > 0 ? openReadAhead() : null;
+        PageCacheHints opened = length > 0 ? openHints() : null;
         if (opened != null) {
             opened.startRead(fileOffset, length);
         }
@@ -74,6 +76,7 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("write", path, e);
         }
+        writeBackCompletedChunks(fileOffset, fileOffset + length);
     }
 
     @Override
@@ -106,21 +109,34 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("close", path, e);
         } finally {
-            closeReadAhead();
+            closeHints();
         }
     }
 
-    private synchronized @Nullable ReadAhead openReadAhead() {
-        if (readAhead == null && ReadAhead.IS_SUPPORTED && channel.isOpen()) {
-            readAhead = new ReadAhead(path);
+    /**
+     * Spreads a file's disk writes over the time between its fsyncs. Otherwise all replicas on a disk write a second of
+     * history at once, and the log's fsync waits behind them; see journal/shared-disk.md.
+     */
+    private void writeBackCompletedChunks(long startOffset, long endOffset) {
+        long fromOffset = startOffset - startOffset % WRITEBACK_CHUNK_BYTES;
+        long toOffset = endOffset - endOffset % WRITEBACK_CHUNK_BYTES;
+        PageCacheHints opened = fromOffset < toOffset ? openHints() : null;
+        if (opened != null) {
+            opened.startWriteback(fromOffset, toOffset - fromOffset);
         }
-        return readAhead;
     }
 
-    private synchronized void closeReadAhead() {
-        if (readAhead != null) {
-            readAhead.close();
-            readAhead = null;
+    private synchronized @Nullable PageCacheHints openHints() {
+        if (hints == null && PageCacheHints.IS_SUPPORTED && channel.isOpen()) {
+            hints = new PageCacheHints(path);
+        }
+        return hints;
+    }
+
+    private synchronized void closeHints() {
+        if (hints != null) {
+            hints.close();
+            hints = null;
         }
     }
 

@@ -69,6 +69,19 @@ class DataDirectoryTest {
         }
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void onlyAWriteThatCompletesAChunkOpensTheWritebackDescriptor() throws IOException {
+        try (DataDirectory disk = open(CLUSTER_ID, "a");
+                DiskFile file = disk.open("USD/history/1")) {
+            Path path = root.resolve("data/USD/history/1").toRealPath();
+            file.write(ChannelFile.WRITEBACK_CHUNK_BYTES - 2, new byte[1], 0, 1);
+            assertThat(countDescriptors(path)).isEqualTo(1);
+            file.write(ChannelFile.WRITEBACK_CHUNK_BYTES - 1, new byte[1], 0, 1);
+            assertThat(countDescriptors(path)).isEqualTo(2);
+        }
+    }
+
     private static int countDescriptors(Path target) throws IOException {
         int count = 0;
         for (File link : new File("/proc/self/fd").listFiles()) {

@@ -11,21 +11,25 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /**
- * Asks Linux to read parts of one file into the page cache, without waiting. FileChannel has no such call and hides its
- * descriptor, so this opens another. A failed call only leaves a later read slower, so results are ignored.
+ * Asks Linux to start reading or writing back parts of one file, without waiting. FileChannel has no such calls and
+ * hides its descriptor, so this opens another. A failed call only leaves a later read or fsync slower, and that call
+ * still reports an I/O error, so results are ignored.
  */
-final class ReadAhead {
+final class PageCacheHints {
     static final boolean IS_SUPPORTED = System.getProperty("os.name").equals("Linux");
 
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
 
-    /** Linked at first use, which most nodes never reach. */
+    /** Linked at first use, which nodes without files never reach. */
     private static final class LibC {
         static final MethodHandle OPEN = linkFunction(
                 "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
         static final MethodHandle FADVISE = linkFunction(
                 "posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle SYNC_FILE_RANGE = linkFunction(
+                "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
         @SuppressWarnings("restricted")
@@ -38,7 +42,7 @@ final class ReadAhead {
     /** Negative if the file could not be opened. */
     private final int descriptor;
 
-    ReadAhead(Path path) {
+    PageCacheHints(Path path) {
         try (Arena arena = Arena.ofConfined()) {
             descriptor = (int) LibC.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
         } catch (Throwable failure) {
@@ -52,6 +56,15 @@ final class ReadAhead {
             int _ = (int) LibC.FADVISE.invokeExact(descriptor, fileOffset, length, POSIX_FADV_WILLNEED);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call posix_fadvise for descriptor=" + descriptor, failure);
+        }
+    }
+
+    /** Makes nothing durable. length must be positive, because 0 means the rest of the file. */
+    void startWriteback(long fileOffset, long length) {
+        try {
+            int _ = (int) LibC.SYNC_FILE_RANGE.invokeExact(descriptor, fileOffset, length, SYNC_FILE_RANGE_WRITE);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call sync_file_range for descriptor=" + descriptor, failure);
         }
     }
 
