@@ -30,6 +30,7 @@ final class IdFilter {
     private record Page(long[] slab, int offset) {}
 
     private final int pageBlockCount;
+    private final int minPageCount;
     private final int maxPageCount;
     private final IdEntries recentEntries = new IdEntries();
 
@@ -45,12 +46,14 @@ final class IdFilter {
     private int directoryShift = IdSource.KEY_BITS - INITIAL_DEPTH;
     private int pageCount = IdIndex.PARTITION_COUNT;
 
-    IdFilter(long memoryBytes) {
+    /** If isPreallocated, {@link #load} allocates all of memoryBytes, and the filter never grows. */
+    IdFilter(long memoryBytes, boolean isPreallocated) {
         long pageBytes = Math.clamp(Long.highestOneBit(memoryBytes / 128), 2 * BloomBlock.BYTES, 256 << 10);
         // One block less than a power of two, so that a slab with its header fills whole garbage collector regions.
         this.pageBlockCount = (int) (pageBytes / BloomBlock.BYTES) - 1;
         this.maxPageCount =
                 Math.clamp(memoryBytes / getPageBytes() - 2 * MAX_PAGES_PER_SPLIT, IdIndex.PARTITION_COUNT, 1 << 20);
+        this.minPageCount = isPreallocated ? maxPageCount : IdIndex.PARTITION_COUNT;
         Arrays.fill(slabs, UNALLOCATED);
     }
 
@@ -221,7 +224,7 @@ final class IdFilter {
 
     private int getTargetPageCount(long entryCount) {
         long targetBytes = entryCount * BITS_PER_KEY / Byte.SIZE;
-        return Math.clamp(targetBytes / getPageBytes(), IdIndex.PARTITION_COUNT, maxPageCount);
+        return Math.clamp(targetBytes / getPageBytes(), minPageCount, maxPageCount);
     }
 
     private int getDirectoryIndex(long key) {

@@ -57,8 +57,11 @@ public final class IdIndex {
         int defaultCapacity = Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
         this.bufferCapacity = runtime.getCluster().settings().getInt("id_buffer_entries", defaultCapacity);
         this.activeBuffer = new IdBuffer(bufferCapacity);
+        // The default budget is a limit that an idle cluster should not pay for; a configured one is a reservation.
+        boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
         // The rest holds two buffers, the runs' block indexes and the scratch space of background jobs.
-        this.filter = new IdFilter(memoryBytes - memoryBytes / 16 - 2L * bufferCapacity * IdBuffer.BYTES_PER_ENTRY);
+        this.filter = new IdFilter(
+                memoryBytes - memoryBytes / 16 - 2L * bufferCapacity * IdBuffer.BYTES_PER_ENTRY, isPreallocated);
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             lookupEntries[partition] = new IdEntries();
         }
@@ -67,7 +70,7 @@ public final class IdIndex {
                 runSet.openManifest(manifest);
             }
             runSet.deleteUnknownFiles();
-            if (runSet.getEntryCount() > 0) {
+            if (isPreallocated || runSet.getEntryCount() > 0) {
                 filter.load(runSet.getRuns(), runSet.getEntryCount(), runtime.getWorkers());
             }
         } catch (CorruptDataException exception) {

@@ -36,7 +36,11 @@ class IdIndexTest {
         int collisionPercent = 3;
 
         Fixture(long seed, long memoryBytes) {
-            this.harness = new ComponentHarness(seed, Map.of());
+            this(seed, memoryBytes, Map.of());
+        }
+
+        Fixture(long seed, long memoryBytes, Map<String, String> settings) {
+            this.harness = new ComponentHarness(seed, settings);
             this.random = new Random(seed);
             this.memoryBytes = memoryBytes;
             openIndex(confirmed);
@@ -121,6 +125,23 @@ class IdIndexTest {
 
         boolean containsEntry(Entry entry) {
             return index.find(entry.hash, location -> location == entry.location) == entry.location;
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void aConfiguredBudgetIsAllocatedAtOpeningAndNeverGrows(long seed) {
+        long memoryBytes = (13 + seed) << 10;
+        var fixture = new Fixture(seed, memoryBytes, Map.of("id_memory_percent", "33"));
+        long filterBytes = fixture.index.getStatistics().filterBytes();
+        assertThat(filterBytes).isBetween(memoryBytes / 3, memoryBytes);
+        for (int round = 0; round < 2; round++) {
+            for (int step = 0; step < 100; step++) {
+                fixture.runRandomStep(40);
+            }
+            fixture.checkEntries();
+            assertThat(fixture.index.getStatistics().filterBytes()).isEqualTo(filterBytes);
+            fixture.restartAndCheck();
         }
     }
 
