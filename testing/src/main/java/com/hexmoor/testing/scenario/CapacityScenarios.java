@@ -17,7 +17,7 @@ import java.util.Objects;
 /** The scenarios that measure throughput without a fault. */
 final class CapacityScenarios {
     private static final double ROUND_TRIP_MILLIS = 2.5;
-    private static final Profile DELAYED = new Profile("", ROUND_TRIP_MILLIS, false);
+    private static final Profile DELAYED = new Profile(Map.of(), ROUND_TRIP_MILLIS, false);
     private static final int BISECTION_STEPS = 3;
     private static final double NEAR_MISS_MILLIS = 200;
     private static final int PROBE_SECONDS = 5;
@@ -62,7 +62,7 @@ final class CapacityScenarios {
 
     void compareSchedulingRules() throws IOException, InterruptedException {
         for (String rule : context.options.schedulingRules) {
-            context.prepareCluster(new Profile(rule, ROUND_TRIP_MILLIS, false));
+            context.prepareCluster(new Profile(Map.of("scheduling", rule), ROUND_TRIP_MILLIS, false));
             for (Workload workload : Workload.values()) {
                 LoadReport report = runLoad(workload, "max --window " + BATCH_SIZE, durationSeconds);
                 printLine("%s, %s; %s", rule, report.describeRun(), measureRounds(workload));

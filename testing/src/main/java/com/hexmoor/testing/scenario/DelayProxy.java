@@ -1,5 +1,6 @@
 package com.hexmoor.testing.scenario;
 
+import com.hexmoor.client.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -9,18 +10,18 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
-/** Forwards loopback TCP connections, and delays each direction by half a round trip. Needs epoll for its timers. */
+/**
+ * Forwards loopback TCP connections, and delays each direction by half a round trip. It uses the nodes' sockets, whose
+ * timers are precise and whose congestion control adds no delay.
+ */
 final class DelayProxy implements AutoCloseable {
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 5), EpollIoHandler.newFactory());
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 5), Sockets.createIoHandlerFactory());
     private volatile long delayNanos;
 
     void setRoundTripMillis(double roundTripMillis) {
@@ -31,7 +32,7 @@ final class DelayProxy implements AutoCloseable {
     int addRoute(int targetPort) {
         Channel server = new ServerBootstrap()
                 .group(threads)
-                .channel(EpollServerSocketChannel.class)
+                .channelFactory(Sockets::createServerChannel)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -53,7 +54,7 @@ final class DelayProxy implements AutoCloseable {
     private void connectTarget(Channel accepted, int targetPort) {
         var connection = new Bootstrap()
                 .group(accepted.eventLoop())
-                .channel(EpollSocketChannel.class)
+                .channelFactory(() -> Sockets.createChannel(accepted.eventLoop()))
                 .handler(new Forwarder(accepted))
                 .connect(InetAddress.getLoopbackAddress(), targetPort);
         accepted.pipeline().addLast(new Forwarder(connection.channel()));

@@ -11,6 +11,7 @@ import com.hexmoor.testing.scenario.ScenarioContext.Profile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The scenarios in which nodes fail under a constant load, and return. */
 final class FaultScenarios {
@@ -24,7 +25,7 @@ final class FaultScenarios {
     private static final int RECOVERY_SECONDS = 7;
     private static final int ZONE_RESTART_SECONDS = 20;
     private static final int BUSIEST_LEDGER = 0;
-    private static final Profile LOW_BALANCES = new Profile("", 0, true);
+    private static final Profile LOW_BALANCES = new Profile(Map.of(), 0, true);
 
     private enum Fault {
         PAUSED,

@@ -12,6 +12,7 @@ import com.hexmoor.client.OperationBatch;
 import com.hexmoor.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** The scenarios that show whether memory and the log level off. */
 final class LongRunScenarios {
@@ -20,15 +21,20 @@ final class LongRunScenarios {
 
     private final ScenarioContext context;
     private final int durationSeconds;
+    private final ScenarioContext.Profile profile;
 
     LongRunScenarios(ScenarioContext context) {
         this.context = context;
         durationSeconds = Math.max(ResourceSampler.INTERVAL_COUNT, context.options.getDurationSeconds(600));
+        // The default id budget is a share of the machine's memory, which the filters need hours to fill.
+        int percent = context.options.idMemoryPercent;
+        profile = new ScenarioContext.Profile(
+                percent == 0 ? Map.of() : Map.of("id_memory_percent", Integer.toString(percent)), 0, false);
     }
 
     /** The control for {@link #stallLedger}: the same load with no fault. */
     void runSteadyLoad() throws IOException, InterruptedException {
-        ScenarioCluster cluster = context.prepareCluster(ScenarioContext.Profile.DEFAULT);
+        ScenarioCluster cluster = context.prepareCluster(profile);
         var sampler = new ResourceSampler(cluster, cluster.config.nodes());
         LoadRun run = startLoad();
         sampler.sampleRun(run, durationSeconds);
@@ -40,7 +46,7 @@ final class LongRunScenarios {
 
     /** Pauses all four replicas of a ledger while sequenced FX transfers wait for it. */
     void stallLedger() throws IOException, InterruptedException {
-        ScenarioCluster cluster = context.prepareCluster(ScenarioContext.Profile.DEFAULT);
+        ScenarioCluster cluster = context.prepareCluster(profile);
         List<NodeConfig> paused = cluster.findReplicas(cluster.failingLedger);
         List<NodeConfig> running = cluster.config.nodes().stream()
                 .filter(node -> !paused.contains(node))

@@ -5,6 +5,7 @@ import static com.hexmoor.testing.scenario.ScenarioContext.printLine;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import java.io.File;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,15 +18,27 @@ final class ResourceSampler {
     static final int INTERVAL_COUNT = 10;
 
     private static final int FINAL_SAMPLE_COUNT = 3;
+    private static final int MAX_MEMORY_GROWTH_PERCENT = 2;
+    /** Measuring the live heap frees garbage, which hides growth of resident memory, so only this zone is measured. */
+    private static final int COLLECTED_ZONE = 2;
+
     private static final int MAX_METRIC_ATTEMPTS = 10;
     private static final double MEBIBYTE = 1 << 20;
 
     /** waitingCount is the highest of any replica, and the memory figures are sums over the nodes. */
-    record Sample(int second, double waitingCount, double residentBytes, double idFilterBytes, double logBytes) {}
+    record Sample(
+            int second,
+            double waitingCount,
+            double residentBytes,
+            double uncollectedResidentBytes,
+            double idFilterBytes,
+            double logBytes) {}
 
     private final ScenarioCluster cluster;
     private final List<NodeConfig> nodes;
     private final List<Sample> samples = new ArrayList<>();
+    /** The live heap of the collected zone before the final samples, and after them. */
+    private final List<Double> liveHeapBytes = new ArrayList<>();
 
     ResourceSampler(ScenarioCluster cluster, List<NodeConfig> nodes) {
         this.cluster = cluster;
@@ -33,11 +46,14 @@ final class ResourceSampler {
     }
 
     /** Samples run for durationSeconds, which start after its lead. */
-    void sampleRun(LoadRun run, int durationSeconds) throws InterruptedException {
+    void sampleRun(LoadRun run, int durationSeconds) throws IOException, InterruptedException {
         for (int index = 0; index <= INTERVAL_COUNT; index++) {
             int second = Math.max(1, durationSeconds * index / INTERVAL_COUNT);
             run.sleepUntil(FaultScenarios.LEAD_SECONDS + second);
             samples.add(takeSample(second));
+            if (index == INTERVAL_COUNT - FINAL_SAMPLE_COUNT || index == INTERVAL_COUNT) {
+                liveHeapBytes.add(measureLiveHeapBytes());
+            }
         }
     }
 
@@ -64,13 +80,24 @@ final class ResourceSampler {
                             sample.second));
             previousSecond = sample.second;
         }
+        printLine(
+                "live heap of zone %d: %.0f MiB before the last %d samples, %.0f after",
+                COLLECTED_ZONE,
+                liveHeapBytes.getFirst() / MEBIBYTE,
+                FINAL_SAMPLE_COUNT,
+                liveHeapBytes.getLast() / MEBIBYTE);
     }
 
     void checkGrowth(ScenarioContext context) {
-        // The filters grow with every id until they reach their budget, which takes hours with a large heap.
         context.checkAtMost(
-                "growth of memory other than id filters, %",
-                computeGrowthPercent(sample -> sample.residentBytes - sample.idFilterBytes), 2);
+                "resident memory growth, %", computeGrowthPercent(Sample::residentBytes), MAX_MEMORY_GROWTH_PERCENT);
+        context.checkAtMost(
+                "the same without zone " + COLLECTED_ZONE + ", %",
+                computeGrowthPercent(Sample::uncollectedResidentBytes),
+                MAX_MEMORY_GROWTH_PERCENT);
+        context.checkAtMost(
+                "live heap growth, %",
+                100 * (liveHeapBytes.getLast() / liveHeapBytes.getFirst() - 1), MAX_MEMORY_GROWTH_PERCENT);
         // The log is dropped in whole segments, of which it has few.
         context.checkAtMost("log growth, %", computeGrowthPercent(Sample::logBytes), 30);
     }
@@ -81,8 +108,20 @@ final class ResourceSampler {
                 second,
                 readReplicaMetric("replica_waiting_transfers").max().orElse(0),
                 nodes.stream().mapToLong(cluster::readResidentBytes).sum(),
+                nodes.stream()
+                        .filter(node -> node.zone() != COLLECTED_ZONE)
+                        .mapToLong(cluster::readResidentBytes)
+                        .sum(),
                 readReplicaMetric("replica_id_filter_bytes").sum(),
                 measureTree(cluster.getDataDirectory(sequencer).toFile()));
+    }
+
+    private double measureLiveHeapBytes() throws IOException, InterruptedException {
+        double totalBytes = 0;
+        for (NodeConfig node : nodes) {
+            totalBytes += node.zone() == COLLECTED_ZONE ? cluster.measureLiveHeapBytes(node) : 0;
+        }
+        return totalBytes;
     }
 
     private DoubleStream readReplicaMetric(String name) {

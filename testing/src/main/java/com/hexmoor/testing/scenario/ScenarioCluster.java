@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class ScenarioCluster implements AutoCloseable {
     private static final int HTTP_TIMEOUT_MILLIS = 5000;
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+    private static final List<String> BENCH_HEAP_OPTIONS =
+            List.of("-XX:+UseZGC", "-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch");
 
     final Path directory;
     final ClusterConfig config;
@@ -154,39 +156,45 @@ final class ScenarioCluster implements AutoCloseable {
         }
     }
 
+    /** Returns the heap that node's process still uses after a full collection, which this forces. */
+    long measureLiveHeapBytes(NodeConfig node) throws IOException, InterruptedException {
+        Path outputFile = directory.resolve("histogram.txt");
+        String pid = Long.toString(getLauncher(node).findPid(node.id()).orElseThrow());
+        awaitCommand(startProcess(List.of(findJdkTool("jcmd"), pid, "GC.class_histogram"), outputFile), outputFile);
+        // A row is "RANK: INSTANCES BYTES CLASS". Fillers are the gaps that the collector did not compact.
+        return Files.readAllLines(outputFile).stream()
+                .filter(line -> line.matches(" *[0-9]+: .*") && !line.contains("jdk.internal.vm.Filler"))
+                .mapToLong(line -> Long.parseLong(line.strip().split(" +", 4)[2]))
+                .sum();
+    }
+
     HexmoorClient connectClient() {
         return HexmoorClient.connect(clientConfig);
     }
 
     /** Starts a hexmoor command with the JVM options of bin/hexmoor. It writes to outputFile and outputFile.log. */
-    synchronized Process startCommand(String arguments, Path outputFile) throws IOException {
+    Process startCommand(String arguments, Path outputFile) throws IOException {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                findJdkTool("java"),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                arguments.startsWith("bench") ? "-XX:+UseZGC" : "-XX:+UseG1GC",
                 "-XX:MaxRAMPercentage=50",
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "-d",
-                directory.toString()));
+                System.getProperty("java.class.path")));
+        command.addAll(arguments.startsWith("bench") ? BENCH_HEAP_OPTIONS : List.of("-XX:+UseG1GC"));
+        command.addAll(List.of(Main.class.getName(), "-d", directory.toString()));
         command.addAll(List.of(arguments.split(" +")));
-        commands.add(new ProcessBuilder(command)
-                .redirectOutput(outputFile.toFile())
-                .redirectError(Path.of(outputFile + ".log").toFile())
-                .start());
-        return commands.getLast();
+        return startProcess(command, outputFile);
     }
 
     /** Waits for a command, and throws with its last diagnostic if it failed. */
     static void awaitCommand(Process command, Path outputFile) throws IOException, InterruptedException {
         if (command.waitFor() != 0) {
-            throw new IllegalStateException(outputFile.getFileName() + " failed: "
-                    + Files.readString(Path.of(outputFile + ".log")).lines().reduce("", (_, last) -> last));
+            throw new IllegalStateException(
+                    outputFile.getFileName() + " failed: " + readLastLine(Path.of(outputFile + ".log")));
         }
     }
 
@@ -194,7 +202,7 @@ final class ScenarioCluster implements AutoCloseable {
     String runCommand(String arguments) throws IOException, InterruptedException {
         Path outputFile = directory.resolve(arguments.split(" ", 2)[0] + ".txt");
         awaitCommand(startCommand(arguments, outputFile), outputFile);
-        return Files.readString(outputFile).lines().reduce("", (_, last) -> last);
+        return readLastLine(outputFile);
     }
 
     @Override
@@ -209,6 +217,22 @@ final class ScenarioCluster implements AutoCloseable {
         } else if (Files.exists(directory)) {
             deleteTree(directory);
         }
+    }
+
+    private static String findJdkTool(String name) {
+        return Path.of(System.getProperty("java.home"), "bin", name).toString();
+    }
+
+    private static String readLastLine(Path file) throws IOException {
+        return Files.readString(file).lines().reduce("", (_, last) -> last);
+    }
+
+    private synchronized Process startProcess(List<String> command, Path outputFile) throws IOException {
+        commands.add(new ProcessBuilder(command)
+                .redirectOutput(outputFile.toFile())
+                .redirectError(Path.of(outputFile + ".log").toFile())
+                .start());
+        return commands.getLast();
     }
 
     /** Returns the body of a successful GET. */

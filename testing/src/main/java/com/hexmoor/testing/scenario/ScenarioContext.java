@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster that consecutive scenarios share, and their verdicts. */
 final class ScenarioContext implements AutoCloseable {
-    /** Scenarios with equal profiles share a cluster. An empty scheduling keeps the default rule. */
-    record Profile(String scheduling, double defaultRoundTripMillis, boolean hasLowBalances) {
-        static final Profile DEFAULT = new Profile("", 0, false);
+    /** Scenarios with equal profiles share a cluster. Its settings override those of --set. */
+    record Profile(Map<String, String> settings, double defaultRoundTripMillis, boolean hasLowBalances) {
+        static final Profile DEFAULT = new Profile(Map.of(), 0, false);
     }
 
     private static final int PROBE_WARM_UP_SECONDS = 3;
@@ -53,9 +53,7 @@ final class ScenarioContext implements AutoCloseable {
         profile = newProfile;
         openedWorkloads.clear();
         Map<String, String> settings = new TreeMap<>(options.settings);
-        if (!newProfile.scheduling().isEmpty()) {
-            settings.put("scheduling", newProfile.scheduling());
-        }
+        settings.putAll(newProfile.settings());
         cluster = new ScenarioCluster(options, settings, getRoundTripMillis());
         getCluster().startNodes(getCluster().config.nodes());
     }

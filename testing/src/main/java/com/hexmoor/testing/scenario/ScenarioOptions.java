@@ -45,6 +45,11 @@ final class ScenarioOptions {
     @Nullable
     Long capacity;
 
+    @Option(
+            names = "--id-memory-percent",
+            description = "For stalled-ledger and steady-load: the reserved id budget; 0 lets the filters grow.")
+    int idMemoryPercent = 10;
+
     @Option(names = "--workloads", split = ",", description = "For capacity: the workloads to measure.")
     List<Workload> workloads = List.of(Workload.UNIFORM, Workload.TIGHT_MAKERS, Workload.CLEARING);
 
