@@ -53,6 +53,8 @@ final class CatchUp {
         this.peers = peers;
         this.siblings = siblings;
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
+        // A sequencer serves one slice at a time, and every replica may need the log at once.
+        sequencerIndex = runtime.getSelf().zone() % sequencers.size();
     }
 
     static int getReplyBytes(NodeRuntime runtime) {

@@ -22,6 +22,10 @@ final class FeedClient {
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
     private long repairRoundCount;
+
+    /** The executed position at the last restart of the publication. */
+    private long republishedPosition;
+
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
     private boolean accepted;
@@ -130,10 +134,12 @@ final class FeedClient {
         // have dropped these reads, or received their short form for operations that it no longer has.
         restartsPublication |= replica.repair.getRepeatedRoundCount() != repairRoundCount && !subscribers.isEmpty();
         repairRoundCount = replica.repair.getRepeatedRoundCount();
+        restartsPublication |= isStalledOutsideWindow(replica.repair.getStalledPosition());
         subscribers.removeIf(relay -> !relay.link.isOpen());
         ResultStream results = executor.decider.results;
         if (restartsPublication) {
             executor.publisher.restart();
+            republishedPosition = executor.getCursor().position();
         }
         executor.collectPublication(!subscribers.isEmpty());
         if (restartsPublication || !results.isEmpty()) {
@@ -151,6 +157,15 @@ final class FeedClient {
                 answers.drainTo(relay.addSection(FeedProtocol.BALANCES, ledger).writeVarint(answers.getByteCount()));
             }
         });
+    }
+
+    /**
+     * Returns whether an operation that needed a repair was published only in the short form, and a relay no longer has
+     * it. Siblings may repair each such operation in one round, but every one of them would stall its chain.
+     */
+    private boolean isStalledOutsideWindow(long stalledPosition) {
+        return stalledPosition > republishedPosition
+                && subscribers.stream().anyMatch(relay -> stalledPosition <= relay.windowStart);
     }
 
     private void unsubscribe() {

@@ -37,6 +37,7 @@ public final class LedgerNode implements Node {
     private final long diskReserveBytes;
     private long freeDiskBytes = Long.MAX_VALUE;
     private long nextHousekeepingNanos;
+    private long lastWorkNanos;
     private long lastReportNanos;
     private long reportedProgress;
 
@@ -172,8 +173,15 @@ public final class LedgerNode implements Node {
 
     private long reconnectRelays(long nowNanos) {
         long deadline = Long.MAX_VALUE;
+        // After this node's own pause, the relays' messages may still be unread.
+        boolean wasPaused = nowNanos - lastWorkNanos > FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
+        lastWorkNanos = nowNanos;
         for (int index = 0; index < relays.size(); index++) {
             RelayConnection relay = relays.get(index);
+            if (wasPaused) {
+                relay.restartSilenceTimer(nowNanos);
+            }
+            relay.closeIfSilent(nowNanos);
             if (!relay.link.isOpen()) {
                 if (nowNanos >= relay.createdNanos + RECONNECT_INTERVAL_NANOS) {
                     relays.set(index, relay.reconnect(runtime));

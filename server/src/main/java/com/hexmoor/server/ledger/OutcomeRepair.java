@@ -42,6 +42,7 @@ final class OutcomeRepair {
     private final List<NodeConfig> siblings;
     private long oldestPosition;
     private long oldestSinceNanos;
+    private long stalledPosition;
     private boolean repairedOldest;
     private long intervalNanos;
     private long nextRoundNanos;
@@ -77,8 +78,16 @@ final class OutcomeRepair {
         return repeatedRoundCount;
     }
 
+    /** Returns the position of the oldest undecided operation if a round has asked about it, and otherwise 0. */
+    long getStalledPosition() {
+        return stalledPosition;
+    }
+
     long doWork(long nowNanos) {
         Decision oldest = executor.graph.getOldest();
+        if (oldest == null || oldest.position != stalledPosition) {
+            stalledPosition = 0;
+        }
         if (oldest == null) {
             return Long.MAX_VALUE;
         }
@@ -94,6 +103,7 @@ final class OutcomeRepair {
         repairedOldest = false;
         if (nowNanos >= Math.max(nextRoundNanos, oldest.repairNanos)) {
             lastRoundNanos = nowNanos;
+            stalledPosition = oldest.position;
             // A sibling that is ahead has every outcome, so the many participants are asked only if that failed.
             boolean isRepeated = intervalNanos != 0;
             intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));

@@ -13,13 +13,17 @@ import java.util.List;
 final class RelayConnection {
     private final List<NodeConfig> routes;
     private final int routeIndex;
-    private boolean heard;
+
+    /** Whether the root has answered on this route, and has not gone silent since. */
+    private boolean routeWorks;
+
     final Link link;
     final long createdNanos;
     long windowStart;
 
     private final CoalescedMessage message;
     private final long silenceTimeoutNanos;
+    private long silentSinceNanos;
     private long liveSinceNanos;
     private long liveUntilNanos;
 
@@ -33,18 +37,34 @@ final class RelayConnection {
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
     }
 
-    /** Returns the successor of this closed connection: by the next route if the root never answered on this one. */
+    /** Returns the successor of this closed connection: by the next route unless this one worked. */
     RelayConnection reconnect(NodeRuntime runtime) {
-        return new RelayConnection(runtime, routes, heard ? 0 : (routeIndex + 1) % routes.size());
+        return new RelayConnection(runtime, routes, routeWorks ? 0 : (routeIndex + 1) % routes.size());
     }
 
     /** Records a message whose header says whether the relay is following the log. */
     void onHeard(boolean live, long nowNanos) {
-        heard = true;
+        routeWorks = true;
+        restartSilenceTimer(nowNanos);
         if (!isLive(nowNanos)) {
             liveSinceNanos = nowNanos;
         }
         liveUntilNanos = live ? nowNanos + silenceTimeoutNanos : 0;
+    }
+
+    void restartSilenceTimer(long nowNanos) {
+        silentSinceNanos = nowNanos;
+    }
+
+    /**
+     * Closes the link if its leaf may be paused and there is another. A route on which the root has yet to answer gets
+     * the whole link timeout, so a slow or paused root makes a node move only once.
+     */
+    void closeIfSilent(long nowNanos) {
+        if (routeWorks && routes.size() > 1 && nowNanos - silentSinceNanos > 2 * silenceTimeoutNanos) {
+            routeWorks = false;
+            link.close();
+        }
     }
 
     boolean isLive(long nowNanos) {

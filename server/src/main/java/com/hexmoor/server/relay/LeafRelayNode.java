@@ -23,11 +23,11 @@ public final class LeafRelayNode implements Node {
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 
     /** A tick's replies arrive over milliseconds, and reach the root in a few messages. */
-    private static final int MESSAGES_PER_FLUSH = 16;
+    private static final int MAX_MESSAGES_PER_FLUSH = 16;
 
     private final PeerLinks links;
     private final NodeConfig root;
-    private final long flushIntervalNanos;
+    private final long messageIntervalNanos;
     private final Map<Link, Long> channelsByLink = new HashMap<>();
     private final Map<Long, Link> linksByChannel = new LinkedHashMap<>();
     private Trunk trunk;
@@ -35,10 +35,13 @@ public final class LeafRelayNode implements Node {
     private long lastChannel;
     private long nextFlushNanos;
 
+    /** The messages for ledger nodes in the root's last tick. */
+    private int tickMessageCount;
+
     public LeafRelayNode(NodeRuntime runtime) {
         links = new PeerLinks(runtime);
         root = new RelayTree(runtime.getCluster()).getRoot(runtime.getSelf().zone());
-        flushIntervalNanos = MESSAGES_PER_FLUSH * FeedProtocol.getMessageIntervalNanos(runtime.getCluster());
+        messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(runtime.getCluster());
         trunk = openTrunk();
         runtime.registerMetric("hexmoor_relay_leaf_links", "Ledger nodes on this leaf.", linksByChannel::size);
     }
@@ -47,6 +50,7 @@ public final class LeafRelayNode implements Node {
     public void onMessage(Link link, ByteReader message) {
         if (link.equals(trunk.link)) {
             hasHeardRoot = true;
+            tickMessageCount = 0;
             message.readByte();
             Trunk.decodeItems(message, this::sendToNode);
         } else if (trunk.link.isOpen()) {
@@ -79,7 +83,9 @@ public final class LeafRelayNode implements Node {
             if (nowNanos < nextFlushNanos) {
                 return nextFlushNanos;
             }
-            nextFlushNanos = nowNanos + flushIntervalNanos;
+            // Replies to a small tick wait no longer than the root's next tick does.
+            int messageCount = Math.min(MAX_MESSAGES_PER_FLUSH, TickCost.LEAF_WEIGHT * tickMessageCount);
+            nextFlushNanos = nowNanos + messageCount * messageIntervalNanos;
             trunk.flush();
         }
         return nowNanos + IDLE_INTERVAL_NANOS;
@@ -107,6 +113,7 @@ public final class LeafRelayNode implements Node {
     }
 
     private void sendToNode(long channel, int peer, ByteReader message) {
+        tickMessageCount++;
         Link link = linksByChannel.get(channel);
         if (link == null) {
             return;

@@ -5,7 +5,7 @@ import org.agrona.collections.IntArrayList;
 /** Counts a tick's messages on the relay that it loads most: the root, or one of its leaves. */
 final class TickCost {
     /** A leaf may have one core, on which it also receives each node's reply. */
-    private static final int LEAF_WEIGHT = 2;
+    static final int LEAF_WEIGHT = 2;
 
     private final int[] countsByNextHop;
     private final IntArrayList nextHops = new IntArrayList();

@@ -86,6 +86,19 @@ class CatchUpTest {
         assertThat(reachedPositions).containsExactly(500L, LOG_POSITION);
     }
 
+    @Test
+    void fetchesTheLogFromItsOwnZoneFirst() {
+        // The other sequencers never answer, which would cost a timeout of 1 s each.
+        for (NodeConfig sequencer : cluster.getConfig().findNodes(Role.SEQUENCER)) {
+            cluster.getMachine(sequencer.index())
+                    .start(_ -> new ScriptedNode(sequencer.zone() == 2 ? CatchUpTest::answerFetchSlice : (_, _) -> {}));
+        }
+        cluster.getMachine(cluster.getConfig().getNode("ledger-usd-2").index()).start(this::createReplica);
+        // The replica first waits 1 s for its siblings, which are down.
+        cluster.getScheduler().runFor(1500 * MILLISECOND);
+        assertThat(reachedPositions).containsExactly(LOG_POSITION);
+    }
+
     private void startSibling(int index, long position, boolean servesHistory) {
         cluster.getMachine(siblings.get(index).index()).start(runtime -> {
             var history = new History(runtime, "history", 0);
@@ -124,7 +137,9 @@ class CatchUpTest {
     }
 
     private Node createReplica(NodeRuntime runtime) {
-        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), siblings);
+        var others = new ArrayList<>(replicas);
+        others.remove(runtime.getSelf());
+        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), others);
         return new ScriptedNode(
                 (link, message) -> {
                     long previousPosition = inbox.getCursor().position();

@@ -36,6 +36,10 @@ public final class SimulatedNetwork {
         return connect(new ClientOwner(onMessage, onClosed), nodeIndex);
     }
 
+    public long getMeanLatencyNanos() {
+        return meanLatencyNanos;
+    }
+
     public void setMeanLatencyNanos(long meanLatencyNanos) {
         this.meanLatencyNanos = meanLatencyNanos;
     }

@@ -4,22 +4,14 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.model.LedgerOperation;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.gateway.TokenSecrets;
-import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.Transfer;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A healthy cluster finishes a backlog of transfers between two ledgers that exceeds one of its limits. */
 class BacklogTest {
-    private static final List<String> LEDGERS = List.of("USD", "EUR");
-
     /** A replica at max_undecided_operations takes no slices, but must take the results that are queued behind them. */
     @Test
     void replicaAtLimitDoesNotWaitForRepair() {
@@ -42,58 +34,48 @@ class BacklogTest {
         // The first repair makes the replicas publish the reads that the relay dropped.
         cluster.context.getScheduler().runFor(SECOND);
 
-        for (int step = 0; step < 50; step++) {
-            long decidedPosition = cluster.getDecidedPosition();
-            cluster.context.getScheduler().runFor(50 * MILLISECOND);
-            assertThat(cluster.getDecidedPosition()).as("step=%d", step).isGreaterThan(decidedPosition + 10);
-        }
+        requireSteadyProgress(cluster, 50);
         cluster.requireFinished(5 * SECOND);
     }
 
-    private static final class StartedCluster {
-        final SimulationContext context;
-        private final Workload workload;
-
-        StartedCluster(Map<String, String> settings) {
-            var cluster = new SimulatedCluster(
-                    1,
-                    new Topology(LEDGERS, 2, 1, 0)
-                            .createCluster(
-                                    new UUID(0, 1),
-                                    TokenSecrets.hashSecret(ClusterGenerator.ADMIN_TOKEN),
-                                    new Settings(settings)));
-            context = new SimulationContext(cluster, Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(1)));
-            workload = new Workload(context);
-            new Supervisor(context).restoreAll();
-            workload.startSetup();
-            context.requireProgress(
-                    "a new cluster starts", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
-            context.getScheduler().runFor(3 * SECOND);
+    /** Only one zone's relay drops the reads, so the siblings answer each of its replicas' repairs in the first round. */
+    @Test
+    void replicaRepublishesAfterItsFirstRepairOutsideTheWindow() {
+        var cluster = new StartedCluster(Map.of("scheduling", "locks", "relay_window_positions", "256"));
+        setZoneLatency(cluster, 20 * MILLISECOND);
+        for (int index = 0; index < 200; index++) {
+            cluster.submitTransfers(10);
+            if (index % 20 == 0) {
+                // EUR passes at once and publishes the short form, which names no participant.
+                Transfer transfer = cluster.workload
+                        .getGenerator()
+                        .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS)
+                        .withConditions(
+                                Condition.requireMinBalance("EUR", AccountUniverse.PROBE_ACCOUNTS.getFirst(), 0));
+                cluster.workload.submitOperations(cluster.workload.getAdmin(), List.of(transfer));
+            }
+            cluster.context.getScheduler().runFor(MILLISECOND);
         }
+        setZoneLatency(cluster, 0);
+        cluster.context.getScheduler().runFor(400 * MILLISECOND);
 
-        void submitTransfers(int transferCount) {
-            workload.submitOperations(
-                    workload.getAdmin(),
-                    Stream.<LedgerOperation>generate(() -> workload.getGenerator()
-                                    .createPairTransfer(LEDGERS, AccountUniverse.FUNDED_ACCOUNTS))
-                            .limit(transferCount)
-                            .toList());
+        requireSteadyProgress(cluster, 15);
+        cluster.requireFinished(5 * SECOND);
+    }
+
+    private static void setZoneLatency(StartedCluster cluster, long latencyNanos) {
+        for (String nodeId : List.of("ledger-usd-2", "ledger-eur-2")) {
+            int nodeIndex = cluster.getMachine(nodeId).getConfig().index();
+            cluster.context.getCluster().getNetwork().setExtraLatencyNanos(nodeIndex, latencyNanos);
         }
+    }
 
-        long getDecidedPosition() {
-            return context.getCluster()
-                    .getMachines()
-                    .getLast()
-                    .getStatus()
-                    .replicas()
-                    .getFirst()
-                    .position();
-        }
-
-        void requireFinished(long timeoutNanos) {
-            assertThat(context.getScheduler().runUntil(workload::isFinished, timeoutNanos))
-                    .as(workload.describeUnfinished())
-                    .isTrue();
+    /** A repair takes at least 150 ms, so a chain that advances in every step does not depend on repairs. */
+    private static void requireSteadyProgress(StartedCluster cluster, int stepCount) {
+        for (int step = 0; step < stepCount; step++) {
+            long decidedPosition = cluster.getDecidedPosition();
+            cluster.context.getScheduler().runFor(50 * MILLISECOND);
+            assertThat(cluster.getDecidedPosition()).as("step=%d", step).isGreaterThan(decidedPosition + 10);
         }
     }
 }

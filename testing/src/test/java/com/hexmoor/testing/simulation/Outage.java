@@ -117,11 +117,6 @@ final class Outage {
      * provided that bounds settle their checks. With plain locks, only untouched accounts can proceed.
      */
     private void probeOtherLedgers() {
-        boolean usesLocks = context.getCluster()
-                .getConfig()
-                .settings()
-                .getString("scheduling", "")
-                .equals("locks");
         List<String> ledgers = context.getLedgers().getCodes().stream()
                 .filter(code -> !losesMajority() || !code.equals(lostCode))
                 .toList();
@@ -130,7 +125,7 @@ final class Outage {
             probes.add(workload.getGenerator()
                     .createPairTransfer(
                             random.shuffleElements(ledgers).subList(0, count),
-                            usesLocks ? AccountUniverse.PROBE_ACCOUNTS : AccountUniverse.FUNDED_ACCOUNTS));
+                            context.usesLocks() ? AccountUniverse.PROBE_ACCOUNTS : AccountUniverse.FUNDED_ACCOUNTS));
         }
         List<SimulatedClient.Call> calls = workload.submitOperations(workload.getAdmin(), probes);
         requireFinished(calls);

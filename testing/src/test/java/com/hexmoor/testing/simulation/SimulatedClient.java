@@ -43,6 +43,10 @@ final class SimulatedClient {
             return operation;
         }
 
+        long getStartNanos() {
+            return startNanos;
+        }
+
         boolean isFinished() {
             return finished;
         }

@@ -95,11 +95,7 @@ final class Simulation {
             scheduler.runFor(trafficNanos);
             faults.healFaults();
         } else {
-            context.requireProgress(
-                    "a healthy cluster answers promptly",
-                    trafficNanos + 5 * SECOND,
-                    workload::isFinished,
-                    workload::describeUnfinished);
+            new PromptnessCheck(context, workload).requireFinished(trafficNanos);
         }
         scheduler.trace(() -> "healing");
     }

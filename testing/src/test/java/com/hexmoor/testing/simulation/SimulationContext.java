@@ -58,6 +58,10 @@ final class SimulationContext {
         return usesClientLibrary;
     }
 
+    boolean usesLocks() {
+        return cluster.getConfig().settings().getString("scheduling", "").equals("locks");
+    }
+
     SimulatedCluster getCluster() {
         return cluster;
     }
@@ -125,11 +129,16 @@ final class SimulationContext {
     /** Runs until condition holds; if timeoutNanos pass first, fails with detail and every node's status. */
     void requireProgress(String promise, long timeoutNanos, BooleanSupplier condition, Supplier<String> detail) {
         if (!getScheduler().runUntil(condition, timeoutNanos)) {
-            String statuses = cluster.getMachines().stream()
-                    .map(SimulationContext::describeMachine)
-                    .collect(Collectors.joining("\n  "));
-            throw new PromiseViolation(promise, detail.get() + "\n  " + statuses);
+            throw createViolation(promise, detail.get());
         }
+    }
+
+    /** Returns a violation whose message has detail and every node's status. */
+    PromiseViolation createViolation(String promise, String detail) {
+        String statuses = cluster.getMachines().stream()
+                .map(SimulationContext::describeMachine)
+                .collect(Collectors.joining("\n  "));
+        return new PromiseViolation(promise, detail + "\n  " + statuses);
     }
 
     private static String describeMachine(SimulatedMachine machine) {

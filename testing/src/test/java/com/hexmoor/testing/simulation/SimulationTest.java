@@ -29,7 +29,8 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4004142, 4013312, 4040651, 4042950, 5008617
+                122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4004142, 4013312, 4040651, 4042950, 5008617,
+                6210998, 7020694, 7080477
             })
     void formerlyFailingSeedKeepsEveryPromise(long seed) {
         assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();

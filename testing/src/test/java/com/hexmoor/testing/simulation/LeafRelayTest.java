@@ -1,0 +1,83 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** With two leaves a zone, the USD nodes prefer relay-3 to relay-5, and the EUR nodes relay-6 to relay-8. */
+class LeafRelayTest {
+    /** A tick of two messages through one leaf lasts 4 ms here, and a flush interval of 16 messages would last 16 ms. */
+    @Test
+    void repliesToSmallTickWaitAtMostOneTick() {
+        var cluster = new StartedCluster(
+                1, Map.of("relay_direct_nodes", "0", "scheduling", "locks", "relay_message_interval_micros", "1000"));
+        cluster.submitTransfers(200);
+        cluster.requireFinished(200 * 8 * MILLISECOND);
+    }
+
+    @Test
+    void nodesLeavePausedLeafBeforeLinkTimeout() {
+        var cluster = startWithTwoLeaves();
+        List.of("relay-3", "relay-4", "relay-5")
+                .forEach(id -> cluster.getMachine(id).pause());
+        cluster.submitTransfers(1);
+        cluster.context.getScheduler().runFor(1600 * MILLISECOND);
+
+        assertThat(countLinks(cluster, "relay-6")).isEqualTo(6);
+        cluster.requireFinished(500 * MILLISECOND);
+    }
+
+    @Test
+    void pausedRootMovesEachNodeOnlyOnce() {
+        var cluster = startWithTwoLeaves();
+        // All six nodes are then on relay-6, so each move shows in the link counts.
+        cluster.getMachine("relay-3").pause();
+        cluster.context.getScheduler().runFor(2 * SECOND);
+        cluster.getMachine("relay-3").resume();
+        cluster.getMachine("relay-0").pause();
+        cluster.context.getScheduler().runFor(1600 * MILLISECOND);
+
+        for (int step = 0; step < 14; step++) {
+            assertThat(countLinks(cluster, "relay-3")).as("step=%d", step).isEqualTo(6);
+            cluster.context.getScheduler().runFor(100 * MILLISECOND);
+        }
+    }
+
+    @Test
+    void nodeKeepsItsLeafAfterItsOwnPause() {
+        var cluster = startWithTwoLeaves();
+        // A resumed node runs its timers before or after its messages, at random.
+        for (int attempt = 0; attempt < 20; attempt++) {
+            cluster.getMachine("ledger-usd-0").pause();
+            cluster.context.getScheduler().runFor(2 * SECOND);
+            cluster.getMachine("ledger-usd-0").resume();
+            cluster.context.getScheduler().runFor(SECOND);
+            for (String leaf : List.of("relay-3", "relay-4", "relay-5")) {
+                assertThat(countLinks(cluster, leaf)).as("attempt=%d", attempt).isEqualTo(3);
+            }
+        }
+    }
+
+    private static StartedCluster startWithTwoLeaves() {
+        var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0"));
+        // A node that started before its preferred leaf returns to it when its link closes.
+        for (SimulatedMachine host :
+                cluster.context.findMachines(node -> node.role().hostsReplicas())) {
+            cluster.context
+                    .getCluster()
+                    .getNetwork()
+                    .resetLinks(host.getConfig().index(), 1);
+        }
+        cluster.context.getScheduler().runFor(2 * SECOND);
+        return cluster;
+    }
+
+    private static double countLinks(StartedCluster cluster, String leafId) {
+        return cluster.getMachine(leafId).getRunningProcess().sumMetric("hexmoor_relay_leaf_links");
+    }
+}

@@ -1,0 +1,83 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The check allows a chain under locks the time of its round trips, and nothing else. */
+class PromptnessCheckTest {
+    private static final long LATENCY_NANOS = 4 * MILLISECOND;
+    private static final int CHAIN_LENGTH = 800;
+
+    @Test
+    void chainUnderLocksGetsOneRoundTripForEachTransfer() {
+        StartedCluster cluster = startCluster("locks");
+        long startNanos = cluster.context.getScheduler().getNowNanos();
+        cluster.submitTransfers(CHAIN_LENGTH);
+        runCheck(cluster);
+
+        var model = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS));
+        long modelEndNanos = model.computeEndNanos(cluster.workload.getCalls());
+        assertThat(modelEndNanos - startNanos)
+                .isEqualTo(CHAIN_LENGTH * 2 * LATENCY_NANOS)
+                .isGreaterThan(5 * SECOND);
+        assertThat(cluster.context.getScheduler().getNowNanos()).isGreaterThan(modelEndNanos);
+    }
+
+    @Test
+    void chainFailsIfItsRoundTripsTake50PercentLonger() {
+        StartedCluster cluster = startCluster("locks");
+        for (SimulatedMachine host : findHosts(cluster)) {
+            cluster.context
+                    .getCluster()
+                    .getNetwork()
+                    .setExtraLatencyNanos(host.getConfig().index(), LATENCY_NANOS / 2);
+        }
+        cluster.submitTransfers(CHAIN_LENGTH);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+    }
+
+    @Test
+    void stallFailsEvenBeforeTheFixedDeadline() {
+        StartedCluster cluster = startCluster("locks");
+        isolateEurReplicas(cluster, 2 * SECOND);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.STALL_PROMISE);
+    }
+
+    @Test
+    void defaultRuleKeepsTheFixedDeadline() {
+        StartedCluster cluster = startCluster("deferred");
+        isolateEurReplicas(cluster, 5 * SECOND);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+    }
+
+    private static StartedCluster startCluster(String scheduling) {
+        var cluster = new StartedCluster(Map.of("scheduling", scheduling, "relay_window_positions", "65536"));
+        cluster.context.getCluster().getNetwork().setMeanLatencyNanos(LATENCY_NANOS);
+        return cluster;
+    }
+
+    /** Submits a transfer that waits for the EUR replicas for durationNanos. */
+    private static void isolateEurReplicas(StartedCluster cluster, long durationNanos) {
+        var network = cluster.context.getCluster().getNetwork();
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(1))
+                .forEach(host -> network.isolate(host.getConfig().index()));
+        cluster.context.getScheduler().schedule(durationNanos, network::heal);
+        cluster.submitTransfers(1);
+    }
+
+    private static List<SimulatedMachine> findHosts(StartedCluster cluster) {
+        return cluster.context.findMachines(node -> node.role().hostsReplicas());
+    }
+
+    private static void runCheck(StartedCluster cluster) {
+        new PromptnessCheck(cluster.context, cluster.workload).requireFinished(0);
+    }
+}
