@@ -17,11 +17,12 @@ public final class AccountQueue extends Bounds {
     final int id;
     final QueuePool pool;
     long account;
-    int headId;
-    private int tailId;
 
-    /** The committed amounts after the last entry; in an empty queue, the exact balance. */
-    long tailDelta;
+    /**
+     * Follows the tail and precedes the head. Its delta is the committed amounts after the last entry; in an empty queue,
+     * the exact balance.
+     */
+    final Entry sentinel = new Entry(NONE, this);
 
     // The account's record in PendingSums, and its number of unordered legs.
     int tag;
@@ -42,7 +43,7 @@ public final class AccountQueue extends Bounds {
     void reset(long newAccount, long balance) {
         account = newAccount;
         unorderedCount = 0;
-        tailDelta = balance;
+        sentinel.delta = balance;
         reset(balance);
         if (tracker != null) {
             tracker.stalledRescanCount = 0;
@@ -58,12 +59,12 @@ public final class AccountQueue extends Bounds {
     }
 
     public boolean isEmpty() {
-        return headId == NONE;
+        return entryCount == 0;
     }
 
     /** Returns the balance of an empty queue, without its undecided unordered legs. */
     public long getBalance() {
-        return tailDelta;
+        return sentinel.delta;
     }
 
     public int getObserverCount() {
@@ -82,7 +83,7 @@ public final class AccountQueue extends Bounds {
     /** Applies an amount that is already committed, after every entry. */
     @Override
     public void addCommitted(long amount) {
-        tailDelta += amount;
+        sentinel.delta += amount;
         super.addCommitted(amount);
     }
 
@@ -101,7 +102,7 @@ public final class AccountQueue extends Bounds {
 
     /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. */
     public void observe(BalanceObserver observer, long token, long overdraftLimit, int state) {
-        Entry tail = pool.getEntry(tailId);
+        Entry tail = sentinel.previous;
         long position = isEmpty() ? 0 : tail.position + (tail.isBalanceRead ? 0 : 1);
         Entry entry = createEntry(position, 0, Rank.ACCOUNT, Entry.SETTLED, 0, 0);
         entry.isBalanceRead = true;
@@ -117,7 +118,7 @@ public final class AccountQueue extends Bounds {
 
     /** Returns whether a new leg may count as preceding every entry, because none of them reads the balance. */
     boolean acceptsUnorderedLegs() {
-        return observerCount == 0 && (tracker == null || (tracker.cursorId == NONE && !tracker.chained));
+        return observerCount == 0 && (tracker == null || (!tracker.hasCursor() && !tracker.chained));
     }
 
     void addUnordered(long amount) {
@@ -128,12 +129,7 @@ public final class AccountQueue extends Bounds {
     void resolveUnordered(long amount, boolean committed) {
         unorderedCount--;
         decide(amount, committed);
-        long applied = committed ? amount : 0;
-        if (isEmpty()) {
-            tailDelta += applied;
-        } else {
-            pool.getEntry(headId).delta += applied;
-        }
+        sentinel.next.delta += committed ? amount : 0;
         if (tracker != null) {
             tracker.onAmountDecided(0, amount, committed);
         }
@@ -145,21 +141,7 @@ public final class AccountQueue extends Bounds {
     /** Makes an unordered leg, which the bounds already include, the head. Returns its handle. */
     int prependUnordered(long position, long amount, int rank) {
         Entry entry = createEntry(position, amount, rank, Entry.SETTLED, 0, 0);
-        entry.queueId = id;
-        entry.previousId = NONE;
-        entry.nextId = headId;
-        if (isEmpty()) {
-            entry.delta = tailDelta;
-            tailDelta = 0;
-            tailId = entry.id;
-        } else {
-            Entry head = pool.getEntry(headId);
-            entry.delta = head.delta;
-            head.delta = 0;
-            head.previousId = entry.id;
-        }
-        headId = entry.id;
-        entryCount++;
+        insertBefore(sentinel.next, entry);
         unorderedCount--;
         return pool.getHandle(entry);
     }
@@ -175,21 +157,22 @@ public final class AccountQueue extends Bounds {
                 applyClose(entry);
             }
         }
-        if (entry.nextId == NONE) {
-            tailDelta += entry.delta + applied;
-            tailId = entry.previousId;
-        } else {
-            Entry next = pool.getEntry(entry.nextId);
-            next.delta += entry.delta + applied;
-            next.previousId = entry.previousId;
-        }
-        if (entry.previousId == NONE) {
-            headId = entry.nextId;
-        } else {
-            pool.getEntry(entry.previousId).nextId = entry.nextId;
-        }
+        Entry next = entry.next;
+        next.delta += entry.delta + applied;
+        next.previous = entry.previous;
+        entry.previous.next = next;
         entryCount--;
         pool.releaseEntry(entry);
+    }
+
+    /** Resolves entry at once, and returns true, if the queue has checks that may be waiting for it. */
+    boolean resolveIfBlocked(Entry entry, boolean committed) {
+        if (tracker == null || !tracker.hasCursor()) {
+            return false;
+        }
+        resolve(entry, committed);
+        pool.markDirty(this);
+        return true;
     }
 
     /** Keeps only the unsettled check of an entry whose operation is certain to be rejected. */
@@ -201,13 +184,13 @@ public final class AccountQueue extends Bounds {
 
     /** Returns whether {@link #advance} could do anything. */
     boolean needsAdvance() {
-        return (tracker != null && (tracker.cursorId != NONE || (tracker.chained && isEmpty()))) || canAnswerRead();
+        return (tracker != null && (tracker.hasCursor() || (tracker.chained && isEmpty()))) || canAnswerRead();
     }
 
     /** Answers the balance reads at the head, and settles checks from the cursor on. */
     void advance(DependencyGraph graph) {
         while (canAnswerRead()) {
-            Entry entry = pool.getEntry(headId);
+            Entry entry = sentinel.next;
             Entry.Detail detail = entry.getDetail();
             requireNonNull(detail.observer)
                     .onBalance(detail.token, account, entry.delta, detail.overdraftLimit, detail.state);
@@ -221,15 +204,14 @@ public final class AccountQueue extends Bounds {
     }
 
     private boolean canAnswerRead() {
-        return observerCount > 0 && unorderedCount == 0 && pool.getEntry(headId).isBalanceRead;
+        return observerCount > 0 && unorderedCount == 0 && sentinel.next.isBalanceRead;
     }
 
     /** Every later check is still unsettled, because none is evaluated behind an undecided close. */
     private void applyClose(Entry close) {
         long overdraftLimit = close.getDetail().overdraftLimit;
         pool.owner.onClosed(this, overdraftLimit);
-        for (int entryId = close.nextId; entryId != NONE; ) {
-            Entry entry = pool.getEntry(entryId);
+        for (Entry entry = close.next; !entry.isSentinel(); entry = entry.next) {
             if (entry.isBalanceRead) {
                 entry.getDetail().overdraftLimit = overdraftLimit;
                 entry.getDetail().state = Operation.STATE_CLOSED;
@@ -237,37 +219,35 @@ public final class AccountQueue extends Bounds {
                 // No balance lies in the empty interval.
                 entry.setCheck(Outcome.ACCOUNT_CLOSED, 1, 0);
             }
-            entryId = entry.nextId;
         }
     }
 
     private Entry createEntry(long position, long amount, int rank, int code, long minimum, long maximum) {
-        Entry entry = pool.takeEntry();
+        Entry entry = pool.takeEntry(this);
         entry.position = position;
         entry.amount = amount;
         entry.rank = (byte) rank;
-        entry.code = Entry.SETTLED;
         entry.closes = false;
         entry.isBalanceRead = false;
-        if (code != Entry.SETTLED) {
-            entry.setCheck(code, minimum, maximum);
-        }
+        entry.setCheck(code, minimum, maximum);
         return entry;
     }
 
-    private int linkEntry(Entry entry) {
-        entry.queueId = id;
-        entry.delta = tailDelta;
-        entry.previousId = tailId;
-        entry.nextId = NONE;
-        if (tailId == NONE) {
-            headId = entry.id;
-        } else {
-            pool.getEntry(tailId).nextId = entry.id;
-        }
-        tailId = entry.id;
-        tailDelta = 0;
+    /** entry takes over the committed amounts before successor. */
+    private void insertBefore(Entry successor, Entry entry) {
+        Entry predecessor = successor.previous;
+        entry.queue = this;
+        entry.previous = predecessor;
+        entry.next = successor;
+        entry.delta = successor.delta;
+        predecessor.next = entry;
+        successor.previous = entry;
+        successor.delta = 0;
         entryCount++;
+    }
+
+    private int linkEntry(Entry entry) {
+        insertBefore(sentinel, entry);
         if (tracker == null && (entry.code != Entry.SETTLED || entry.closes)) {
             tracker = new QueueTracker(this);
             pool.trackers.add(tracker);

@@ -35,8 +35,9 @@ sealed class Bounds permits AccountQueue {
     }
 
     void addUndecided(long amount) {
-        low += Math.min(amount, 0);
-        high += Math.max(amount, 0);
+        long debit = amount & amount >> 63;
+        low += debit;
+        high += amount - debit;
         width += getWidth(amount);
     }
 
@@ -48,9 +49,10 @@ sealed class Bounds permits AccountQueue {
     }
 
     void decide(long amount, boolean committed) {
+        long debit = amount & amount >> 63;
         long applied = committed ? amount : 0;
-        low += applied - Math.min(amount, 0);
-        high += applied - Math.max(amount, 0);
+        low += applied - debit;
+        high += applied - amount + debit;
         width -= getWidth(amount);
     }
 

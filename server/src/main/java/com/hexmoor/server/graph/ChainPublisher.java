@@ -1,7 +1,5 @@
 package com.hexmoor.server.graph;
 
-import static com.hexmoor.server.graph.IdAllocator.NONE;
-
 import com.hexmoor.server.wire.ResultStream;
 import java.util.BitSet;
 
@@ -77,7 +75,7 @@ public final class ChainPublisher {
             tracker.linksSinceUnsettled = 0;
             if (!tracker.chained) {
                 tracker.chained = true;
-                tracker.firstUnpublishedId = queue.headId;
+                tracker.firstUnpublished = queue.sentinel.next;
                 tracker.linkCorrection = 0;
             }
         } else if (tracker.chained && tracker.linksSinceUnsettled > 2 * queue.entryCount) {
@@ -85,8 +83,8 @@ public final class ChainPublisher {
             tracker.endChain();
             out.addChainEnd(queue.account);
         }
-        while (tracker.firstUnpublishedId != NONE) {
-            Entry entry = queue.pool.getEntry(tracker.firstUnpublishedId);
+        while (!tracker.firstUnpublished.isSentinel()) {
+            Entry entry = tracker.firstUnpublished;
             if (entry.closes) {
                 return;
             }
@@ -105,7 +103,7 @@ public final class ChainPublisher {
                 tracker.linksSinceUnsettled++;
                 linkCount++;
             }
-            tracker.firstUnpublishedId = entry.nextId;
+            tracker.firstUnpublished = entry.next;
         }
     }
 }

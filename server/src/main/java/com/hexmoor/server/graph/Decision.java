@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,12 @@ public final class Decision {
     boolean ready;
 
     final int id;
-    int firstEntryHandle;
+
+    /** The operation's index in the {@link OperationLog} when it got this decision; a compaction may move it. */
+    int logIndex;
+
+    @Nullable
+    Entry firstEntry;
 
     /** Whether some of the operation's passed checks, with their amounts, are in the {@link OperationLog}. */
     boolean hasLoggedChecks;
@@ -150,7 +156,7 @@ public final class Decision {
     }
 
     public boolean hasEntries() {
-        return firstEntryHandle != IdAllocator.NONE;
+        return firstEntry != null;
     }
 
     /** Copies the participants to target, and returns their count. */
@@ -188,6 +194,37 @@ public final class Decision {
 
     static void writeRead(ByteWriter out, int rank, long read) {
         out.writeByte(rank).writeSignedVarint(read);
+    }
+
+    /** Returns knownOutcome, which the reads so far must not contradict. */
+    int checkKnownOutcome() {
+        int outcome = decide();
+        boolean contradicted = outcome == Outcome.UNDECIDED
+                ? knownOutcome == Outcome.COMMITTED && failure != NO_FAILURE
+                : outcome != knownOutcome;
+        if (contradicted) {
+            throw new CorruptDataException("position=%d has outcome=%d elsewhere, but failure=%d here"
+                    .formatted(position, knownOutcome, failure));
+        }
+        return knownOutcome;
+    }
+
+    void addEntry(Entry entry) {
+        entry.decision = this;
+        entry.nextInDecision = firstEntry;
+        firstEntry = entry;
+    }
+
+    void removeEntry(Entry removed) {
+        Entry entry = firstEntry;
+        firstEntry = null;
+        while (entry != null) {
+            Entry next = entry.nextInDecision;
+            if (!entry.equals(removed)) {
+                addEntry(entry);
+            }
+            entry = next;
+        }
     }
 
     /** Returns false if the reads so far neither decide the operation nor release its amounts. */

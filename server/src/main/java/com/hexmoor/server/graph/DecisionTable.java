@@ -29,7 +29,7 @@ final class DecisionTable {
 
     @Nullable
     Decision getNewer(Decision decision) {
-        return getByIndex(log.findNewer(log.findOperation(decision.position)));
+        return getByIndex(log.findNewer(findIndex(decision)));
     }
 
     @Nullable
@@ -38,13 +38,21 @@ final class DecisionTable {
     }
 
     Decision createDecision(long position) {
-        return allocateDecision(log.appendOperation(position, 0, 0, 0, 0));
+        Decision decision = allocateDecision(position);
+        decision.logIndex = log.appendDecision(position, decision.id);
+        return decision;
     }
 
     void removeDecision(Decision decision) {
-        log.removeOperation(log.findOperation(decision.position));
+        log.removeOperation(findIndex(decision));
         decision.position = 0;
         ids.releaseId(decision.id);
+    }
+
+    int findIndex(Decision decision) {
+        return log.hasOperationAt(decision.logIndex, decision.position)
+                ? decision.logIndex
+                : log.findOperation(decision.position);
     }
 
     private @Nullable Decision getByIndex(int index) {
@@ -55,18 +63,19 @@ final class DecisionTable {
         return id == NONE ? expandOperation(index) : decisions[id];
     }
 
-    private Decision allocateDecision(int index) {
+    private Decision allocateDecision(long position) {
         int id = ids.allocateId();
         if (id >= decisions.length) {
             decisions = RecordArrays.growToInclude(decisions, id, Decision::new);
         }
-        log.setDecisionId(index, id);
-        decisions[id].reset(log.getPosition(index));
-        return decisions[id];
+        Decision decision = decisions[id];
+        decision.reset(position);
+        return decision;
     }
 
     private Decision expandOperation(int index) {
-        Decision decision = allocateDecision(index);
+        Decision decision = allocateDecision(log.getPosition(index));
+        decision.logIndex = index;
         decision.location = log.getLocation(index);
         decision.repairNanos = log.getRepairNanos(index);
         decision.setShape(log.getShape(index) >>> Byte.SIZE);
@@ -76,6 +85,7 @@ final class DecisionTable {
             decision.markPassed(log.getRank(check));
         }
         decision.hasLoggedChecks = true;
+        log.setDecisionId(index, decision.id);
         return decision;
     }
 }

@@ -1,15 +1,15 @@
 package com.hexmoor.server.graph;
 
 import static com.hexmoor.server.graph.IdAllocator.NONE;
+import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.WorkerPool;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +42,18 @@ public final class DependencyGraph {
     private final Listener listener;
     private final boolean publishesReads;
     private final int poolIndexBits;
+    private final int poolIndexMask;
 
     /** The sums of each pool; empty on a relay. */
     private final PendingSums[] poolSums;
 
     private final DecisionTable decisions = new DecisionTable();
     private final OperationLog log = decisions.log;
-    private final IntArrayList readyIds = new IntArrayList();
     private final ByteReader readsReader = new ByteReader();
     private final Bounds rescanBounds = new Bounds();
 
+    private int[] readyIds = new int[16];
+    private int readyCount;
     private long nextRescanNanos;
     private long nextVisitNanos;
 
@@ -63,6 +65,7 @@ public final class DependencyGraph {
         this.publishesReads = publishesReads;
         this.listener = listener;
         poolIndexBits = Integer.SIZE - Integer.numberOfLeadingZeros(pools.size() - 1);
+        poolIndexMask = (1 << poolIndexBits) - 1;
         for (int index = 0; index < pools.size(); index++) {
             pools.get(index).index = index;
             pools.get(index).indexBits = poolIndexBits;
@@ -98,7 +101,7 @@ public final class DependencyGraph {
      */
     public void addPassedOperation(
             long position, long location, long repairNanos, int shape, int idRank, long packedParticipants) {
-        log.appendOperation(position, location, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
+        log.appendPassed(position, location, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
     }
 
     /** handle is from {@link PendingSums#addPassedLeg}, or 0 for a check without an amount. */
@@ -122,7 +125,7 @@ public final class DependencyGraph {
 
     /** Makes an entry, by the handle that its queue returned, part of decision. */
     public void attach(Decision decision, int entryHandle) {
-        addEntry(decision, entryHandle);
+        decision.addEntry(getEntry(entryHandle));
         if (decision.failure != Decision.NO_FAILURE) {
             markReady(decision);
         }
@@ -143,7 +146,7 @@ public final class DependencyGraph {
         if (handle < 0) {
             getSums(handle).decideLeg(~handle >>> poolIndexBits, amount, committed);
         } else if (handle != NONE) {
-            decideEntry(handle, committed);
+            getPool(handle).decideEntry(getEntry(handle), committed);
         }
     }
 
@@ -166,7 +169,7 @@ public final class DependencyGraph {
     /** Adds the body of a reads record. Repeated reads, from any replica, change nothing. */
     public void addRemoteReads(Decision decision, byte[] bytes, int offset, int length) {
         decision.addReads(readsReader.wrap(bytes, offset, length));
-        if (decision.needsUpdate()) {
+        if (decision.hasEntries() || decision.needsUpdate()) {
             markReady(decision);
         }
     }
@@ -193,7 +196,7 @@ public final class DependencyGraph {
                 pool.resolveDecidedEntries();
                 advanceDirtyQueues(pool);
             }
-        } while (!readyIds.isEmpty());
+        } while (readyCount > 0);
         log.compactIfSparse();
     }
 
@@ -266,18 +269,8 @@ public final class DependencyGraph {
     /** Removes every entry of a queue without deciding its operations. */
     public void discardEntries(AccountQueue queue) {
         while (!queue.isEmpty()) {
-            Entry entry = queue.pool.getEntry(queue.headId);
-            Decision decision = getDecision(entry);
-            int handle = queue.pool.getHandle(entry);
-            if (decision.firstEntryHandle == handle) {
-                decision.firstEntryHandle = entry.nextHandle;
-            } else {
-                Entry previous = getEntry(decision.firstEntryHandle);
-                while (previous.nextHandle != handle) {
-                    previous = getEntry(previous.nextHandle);
-                }
-                previous.nextHandle = entry.nextHandle;
-            }
+            Entry entry = queue.sentinel.next;
+            requireNonNull(entry.decision).removeEntry(entry);
             queue.resolve(entry, false);
         }
     }
@@ -285,10 +278,6 @@ public final class DependencyGraph {
     /** Recycles a decision that has no entries. The graph must be drained. */
     public void removeDecision(Decision decision) {
         decisions.removeDecision(decision);
-    }
-
-    Decision getDecision(Entry entry) {
-        return decisions.getById(entry.decisionId);
     }
 
     /** Makes entries of at least the unordered legs whose handles satisfy isSelected. The graph must be drained. */
@@ -316,8 +305,12 @@ public final class DependencyGraph {
         return getPool(entryHandle).getEntry(entryHandle >>> poolIndexBits);
     }
 
+    private QueuePool getPool(int entryHandle) {
+        return pools[entryHandle & poolIndexMask];
+    }
+
     private PendingSums getSums(int unorderedHandle) {
-        return poolSums[~unorderedHandle & ((1 << poolIndexBits) - 1)];
+        return poolSums[~unorderedHandle & poolIndexMask];
     }
 
     private void decideLoggedChecks(int index, boolean committed) {
@@ -326,59 +319,44 @@ public final class DependencyGraph {
         }
     }
 
-    private void decideEntry(int entryHandle, boolean committed) {
-        int id = entryHandle >>> poolIndexBits;
-        getPool(entryHandle).decidedIds.addInt(committed ? id : ~id);
-    }
-
-    private QueuePool getPool(int entryHandle) {
-        return pools[entryHandle & ((1 << poolIndexBits) - 1)];
-    }
-
-    private void addEntry(Decision decision, int entryHandle) {
-        Entry entry = getEntry(entryHandle);
-        entry.decisionId = decision.id;
-        entry.nextHandle = decision.firstEntryHandle;
-        decision.firstEntryHandle = entryHandle;
-    }
-
     private void markReady(Decision decision) {
         if (!decision.ready) {
             decision.ready = true;
-            readyIds.addInt(decision.id);
+            if (readyCount == readyIds.length) {
+                readyIds = Arrays.copyOf(readyIds, 2 * readyCount);
+            }
+            readyIds[readyCount++] = decision.id;
         }
     }
 
     private void updateReadyDecisions() {
-        for (int index = 0; index < readyIds.size(); index++) {
-            update(decisions.getById(readyIds.getInt(index)));
+        for (int index = 0; index < readyCount; index++) {
+            update(decisions.getById(readyIds[index]));
         }
-        readyIds.clear();
+        readyCount = 0;
     }
 
     private void update(Decision decision) {
-        decision.ready = false;
-        int outcome = decision.decide();
-        if (decision.knownOutcome != Outcome.UNDECIDED) {
-            boolean contradicted = outcome == Outcome.UNDECIDED
-                    ? decision.knownOutcome == Outcome.COMMITTED && decision.failure != Decision.NO_FAILURE
-                    : outcome != decision.knownOutcome;
-            if (contradicted) {
-                throw new CorruptDataException("position=%d has outcome=%d elsewhere, but failure=%d here"
-                        .formatted(decision.position, decision.knownOutcome, decision.failure));
-            }
-            outcome = decision.knownOutcome;
+        boolean hasKnownOutcome = decision.knownOutcome != Outcome.UNDECIDED;
+        if (!hasKnownOutcome) {
+            settleChecksAtCursors(decision);
         }
+        decision.ready = false;
+        int outcome = hasKnownOutcome ? decision.checkKnownOutcome() : decision.decide();
+        boolean committed = outcome == Outcome.COMMITTED;
         if (decision.hasLoggedChecks && (outcome != Outcome.UNDECIDED || decision.failure != Decision.NO_FAILURE)) {
-            int index = log.findOperation(decision.position);
-            decideLoggedChecks(index, outcome == Outcome.COMMITTED);
+            int index = decisions.findIndex(decision);
+            decideLoggedChecks(index, committed);
             log.clearHandles(index);
         }
         if (outcome != Outcome.UNDECIDED) {
-            for (int handle = decision.firstEntryHandle; handle != NONE; handle = getEntry(handle).nextHandle) {
-                decideEntry(handle, outcome == Outcome.COMMITTED);
+            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+                // Known outcomes come in bulk and wait for nothing here, so workers may resolve their entries.
+                if (hasKnownOutcome || !entry.queue.resolveIfBlocked(entry, committed)) {
+                    entry.queue.pool.decideEntry(entry, committed);
+                }
             }
-            decision.firstEntryHandle = NONE;
+            decision.firstEntry = null;
             listener.onDecided(decision, outcome);
             removeDecision(decision);
         } else if (decision.failure != Decision.NO_FAILURE) {
@@ -386,22 +364,33 @@ public final class DependencyGraph {
         }
     }
 
-    /** The operation cannot commit, so it keeps only the unsettled checks that could change the reported code. */
-    private void releaseAmounts(Decision decision) {
-        int handle = decision.firstEntryHandle;
-        decision.firstEntryHandle = NONE;
-        for (int next; handle != NONE; handle = next) {
-            QueuePool pool = getPool(handle);
-            Entry entry = getEntry(handle);
-            next = entry.nextHandle;
-            if (entry.code != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
-                AccountQueue queue = pool.getQueue(entry.queueId);
-                queue.abortAmount(entry);
-                pool.markDirty(queue);
-                addEntry(decision, handle);
-            } else {
-                decideEntry(handle, false);
+    /**
+     * Reads mostly arrive in position order, in which each decision moves the cursors to the next one's entries. Settling
+     * those here decides a whole chain in one pass over the ready decisions, instead of one pass for each link.
+     */
+    private void settleChecksAtCursors(Decision decision) {
+        for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
+            if (entry.code != Entry.SETTLED) {
+                requireNonNull(entry.queue.tracker).settleIfAtCursor(entry, this);
             }
+        }
+    }
+
+    /** The operation cannot commit, so it keeps only the unsettled checks that could change the reported code. */
+    private static void releaseAmounts(Decision decision) {
+        Entry entry = decision.firstEntry;
+        decision.firstEntry = null;
+        while (entry != null) {
+            Entry next = entry.nextInDecision;
+            AccountQueue queue = entry.queue;
+            if (entry.code != Entry.SETTLED && entry.rank < decision.getFailedRank()) {
+                queue.abortAmount(entry);
+                queue.pool.markDirty(queue);
+                decision.addEntry(entry);
+            } else {
+                queue.pool.decideEntry(entry, false);
+            }
+            entry = next;
         }
     }
 

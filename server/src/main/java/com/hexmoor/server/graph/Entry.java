@@ -3,8 +3,7 @@ package com.hexmoor.server.graph;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One undecided leg, condition or update in an account's queue, or a balance read that waits behind those. Records
- * link to each other by id: references would cost write barriers, and would let the collector reorder the records.
+ * One undecided leg, condition or update in an account's queue, or a balance read that waits behind those.
  */
 public final class Entry {
     /** The code of an entry whose check is settled, or that has none. */
@@ -24,15 +23,18 @@ public final class Entry {
     }
 
     final int id;
-    int queueId;
-    int previousId;
-    int nextId;
+    AccountQueue queue;
+
+    // A queue is a circular list through its sentinel.
+    Entry previous = this;
+    Entry next = this;
 
     /** Set when the entry is attached to its decision. */
-    int decisionId;
+    @Nullable
+    Decision decision;
 
-    /** The handle of the next entry of the same decision. */
-    int nextHandle;
+    @Nullable
+    Entry nextInDecision;
 
     /** The operation's position; for a balance read, a value that separates earlier operations from later ones. */
     long position;
@@ -58,8 +60,13 @@ public final class Entry {
 
     private @Nullable Detail detail;
 
-    Entry(int id) {
+    Entry(int id, AccountQueue queue) {
         this.id = id;
+        this.queue = queue;
+    }
+
+    boolean isSentinel() {
+        return id == IdAllocator.NONE;
     }
 
     Detail getDetail() {

@@ -61,9 +61,7 @@ public final class GraphCodec {
     private static void encodeQueue(AccountQueue queue, ByteWriter out) {
         out.writeVarint(queue.account);
         long delta = 0;
-        for (int id = queue.headId; id != IdAllocator.NONE; ) {
-            Entry entry = queue.pool.getEntry(id);
-            id = entry.nextId;
+        for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
             delta += entry.delta;
             if (!entry.isBalanceRead) {
                 out.writeVarint(entry.position).writeSignedVarint(delta);
@@ -73,7 +71,7 @@ public final class GraphCodec {
                 delta = 0;
             }
         }
-        out.writeVarint(0).writeSignedVarint(delta + queue.tailDelta);
+        out.writeVarint(0).writeSignedVarint(delta + queue.sentinel.delta);
     }
 
     private static void decodeQueue(ByteReader in, AccountQueue queue, DependencyGraph graph) {

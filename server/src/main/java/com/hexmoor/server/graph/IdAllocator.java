@@ -12,26 +12,33 @@ final class IdAllocator extends Padded {
     static final int NONE = 0;
 
     private long[] usedBits = {1L << NONE};
-    private int wordIndex;
+    private int wordIndex = -1;
     private int usedCount;
 
-    int getUsedCount() {
-        return usedCount;
-    }
+    /** The ids of the word at wordIndex that are yet to be allocated. They already count as used. */
+    private long reservedBits;
 
     int allocateId() {
-        while (usedBits[wordIndex] == -1) {
-            advanceWord();
+        if (reservedBits == 0) {
+            reserveWord();
         }
-        long word = usedBits[wordIndex];
-        usedBits[wordIndex] = word | (word + 1);
-        usedCount++;
-        return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(~word);
+        long bits = reservedBits;
+        reservedBits = bits & (bits - 1);
+        return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
     }
 
     void releaseId(int id) {
         usedBits[id >>> 6] &= ~(1L << id);
         usedCount--;
+    }
+
+    private void reserveWord() {
+        do {
+            advanceWord();
+        } while (usedBits[wordIndex] == -1);
+        reservedBits = ~usedBits[wordIndex];
+        usedBits[wordIndex] = -1;
+        usedCount += Long.bitCount(reservedBits);
     }
 
     private void advanceWord() {

@@ -14,8 +14,8 @@ public final class LegRead {
 
     private static final int CODE_BITS = 4;
 
-    /** A larger margin is reported as this one, so that a read takes at most 4 bytes as a varint. */
-    private static final long MAX_MARGIN = (1 << 23) - 1;
+    /** Margins saturate at this many bits, so that a read takes at most 4 bytes as a varint. */
+    private static final int MARGIN_BITS = 23;
 
     private LegRead() {}
 
@@ -36,8 +36,8 @@ public final class LegRead {
     public static long evaluate(long low, long high, long minimum, long maximum, int code) {
         if (low >= minimum && high <= maximum) {
             // The mask gives PASSED if there is no minimum; a branch between debits and credits is unpredictable.
-            long distance = minimum - Long.MIN_VALUE;
-            return saturate(low - minimum) << CODE_BITS & (distance | -distance) >> 63;
+            // Only the lowest set bit of Long.MIN_VALUE is the sign bit.
+            return saturate(low - minimum) << CODE_BITS & ~(Long.lowestOneBit(minimum) >> 63);
         }
         if (high < minimum) {
             return -saturate(minimum - high) << CODE_BITS | code;
@@ -46,6 +46,6 @@ public final class LegRead {
     }
 
     private static long saturate(long unsignedMargin) {
-        return Math.min(unsignedMargin ^ Long.MIN_VALUE, MAX_MARGIN ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
+        return (unsignedMargin | -(unsignedMargin >>> MARGIN_BITS) >> 63) & ((1 << MARGIN_BITS) - 1);
     }
 }

@@ -7,23 +7,22 @@ import java.util.Arrays;
 /**
  * The undecided operations in order of creation, in flat arrays with a chained hash index by position. Removing an
  * operation only clears its position, and a full log is compacted, so all memory is written sequentially. An index is
- * valid until the next {@link #appendOperation} or {@link #compactIfSparse}.
+ * valid until the next append of an operation or {@link #compactIfSparse}.
  */
 final class OperationLog {
-    /** Both arrays of operations have this many elements for each. */
-    private static final int STRIDE = 4;
-
-    // In longs.
+    // An operation's fields.
     private static final int POSITION = 0;
-    private static final int LOCATION = 1;
-    private static final int REPAIR_NANOS = 2;
-    private static final int PARTICIPANTS = 3;
 
-    // In ints.
-    private static final int NEXT_IN_BUCKET = 0;
-    private static final int DECISION_ID = 1;
-    private static final int FIRST_CHECK = 2;
-    private static final int SHAPE = 3;
+    /** The index of its first check in the high half, and the next index in its bucket in the low half. */
+    private static final int LINKS = 1;
+
+    /** Its shape in the high half, and its decision's id in the low half. */
+    private static final int STATE = 2;
+
+    private static final int LOCATION = 3;
+    private static final int REPAIR_NANOS = 4;
+    private static final int PARTICIPANTS = 5;
+    private static final int STRIDE = 6;
 
     private static final int MIN_CAPACITY = 16;
     private static final int MIN_SPARSE_COUNT = 256;
@@ -31,8 +30,7 @@ final class OperationLog {
     /** No operation before this index has an unordered leg. */
     int firstUnorderedIndex = 1;
 
-    private long[] longs = new long[MIN_CAPACITY * STRIDE];
-    private int[] ints = new int[MIN_CAPACITY * STRIDE];
+    private long[] operations = new long[MIN_CAPACITY * STRIDE];
     private int[] buckets = new int[2 * MIN_CAPACITY];
 
     /** The operations' passed checks in the same order, each as its amount and then (handle << 8 | rank). */
@@ -73,34 +71,45 @@ final class OperationLog {
     int findOperation(long position) {
         int index = position == 0 ? NONE : buckets[getBucket(position)];
         while (index != NONE && getPosition(index) != position) {
-            index = ints[index * STRIDE + NEXT_IN_BUCKET];
+            index = (int) operations[index * STRIDE + LINKS];
         }
         return index;
     }
 
-    /** Returns the index of a new operation with no checks and no decision. */
-    int appendOperation(long position, long location, long repairNanos, long packedParticipants, int shape) {
-        if (limitIndex * STRIDE == longs.length) {
+    /** Returns the index of a new operation that has a decision. */
+    int appendDecision(long position, int decisionId) {
+        return appendOperation(position, decisionId);
+    }
+
+    private int appendOperation(long position, long state) {
+        if (limitIndex * STRIDE == operations.length) {
             compactOperations();
         }
         int index = limitIndex++;
         int offset = index * STRIDE;
-        longs[offset + POSITION] = position;
-        longs[offset + LOCATION] = location;
-        longs[offset + REPAIR_NANOS] = repairNanos;
-        longs[offset + PARTICIPANTS] = packedParticipants;
-        ints[offset + DECISION_ID] = NONE;
-        ints[offset + FIRST_CHECK] = checkCount;
-        ints[offset + SHAPE] = shape;
-        addToBucket(index);
+        operations[offset + POSITION] = position;
+        operations[offset + STATE] = state;
+        addToBucket(index, position, checkCount);
         operationCount++;
         return index;
+    }
+
+    /** Appends an operation that has no decision, with what one would need. */
+    void appendPassed(long position, long location, long repairNanos, long packedParticipants, int shape) {
+        int offset = appendOperation(position, (long) shape << 32) * STRIDE;
+        operations[offset + PARTICIPANTS] = packedParticipants;
+        operations[offset + LOCATION] = location;
+        operations[offset + REPAIR_NANOS] = repairNanos;
+    }
+
+    boolean hasOperationAt(int index, long position) {
+        return index < limitIndex && getPosition(index) == position;
     }
 
     /** Compacts while that is cheap, which keeps the part of the arrays that is in use small enough for the cache. */
     void compactIfSparse() {
         if (limitIndex > 32 * operationCount
-                && 8 * STRIDE * limitIndex > longs.length
+                && 8 * STRIDE * limitIndex > operations.length
                 && limitIndex > MIN_SPARSE_COUNT) {
             compactOperations();
         }
@@ -117,40 +126,41 @@ final class OperationLog {
     }
 
     void removeOperation(int index) {
-        longs[index * STRIDE + POSITION] = 0;
+        operations[index * STRIDE + POSITION] = 0;
         operationCount--;
     }
 
     long getPosition(int index) {
-        return longs[index * STRIDE + POSITION];
+        return operations[index * STRIDE + POSITION];
     }
 
     long getLocation(int index) {
-        return longs[index * STRIDE + LOCATION];
+        return operations[index * STRIDE + LOCATION];
     }
 
     long getRepairNanos(int index) {
-        return longs[index * STRIDE + REPAIR_NANOS];
+        return operations[index * STRIDE + REPAIR_NANOS];
     }
 
     long getPackedParticipants(int index) {
-        return longs[index * STRIDE + PARTICIPANTS];
+        return operations[index * STRIDE + PARTICIPANTS];
     }
 
     int getShape(int index) {
-        return ints[index * STRIDE + SHAPE];
+        return (int) (operations[index * STRIDE + STATE] >>> 32);
     }
 
     int getDecisionId(int index) {
-        return ints[index * STRIDE + DECISION_ID];
+        return (int) operations[index * STRIDE + STATE];
     }
 
+    /** Discards the shape. */
     void setDecisionId(int index, int decisionId) {
-        ints[index * STRIDE + DECISION_ID] = decisionId;
+        operations[index * STRIDE + STATE] = decisionId;
     }
 
     int getFirstCheck(int index) {
-        return ints[index * STRIDE + FIRST_CHECK];
+        return (int) (operations[index * STRIDE + LINKS] >>> 32);
     }
 
     int getCheckLimit(int index) {
@@ -184,9 +194,9 @@ final class OperationLog {
         return (int) (position + (position >>> Integer.numberOfTrailingZeros(buckets.length))) & (buckets.length - 1);
     }
 
-    private void addToBucket(int index) {
-        int bucket = getBucket(getPosition(index));
-        ints[index * STRIDE + NEXT_IN_BUCKET] = buckets[bucket];
+    private void addToBucket(int index, long position, int firstCheck) {
+        int bucket = getBucket(position);
+        operations[index * STRIDE + LINKS] = (long) firstCheck << 32 | buckets[bucket];
         buckets[bucket] = index;
     }
 
@@ -201,10 +211,9 @@ final class OperationLog {
                 checks[2 * targetCheck + field] = checks[2 * firstCheck + field];
             }
             for (int field = 0; field < STRIDE; field++) {
-                longs[target * STRIDE + field] = longs[index * STRIDE + field];
-                ints[target * STRIDE + field] = ints[index * STRIDE + field];
+                operations[target * STRIDE + field] = operations[index * STRIDE + field];
             }
-            ints[target++ * STRIDE + FIRST_CHECK] = targetCheck;
+            operations[target++ * STRIDE + LINKS] = (long) targetCheck << 32;
             targetCheck += count;
             orderedCount += index < firstUnorderedIndex ? 1 : 0;
         }
@@ -214,13 +223,13 @@ final class OperationLog {
         firstUnorderedIndex = 1 + orderedCount;
         fitCapacity();
         for (int index = 1; index < limitIndex; index++) {
-            addToBucket(index);
+            addToBucket(index, getPosition(index), getFirstCheck(index));
         }
     }
 
     /** Leaves two thirds of the capacity free, which amortizes a compaction, and empties the buckets. */
     private void fitCapacity() {
-        int capacity = longs.length / STRIDE;
+        int capacity = operations.length / STRIDE;
         if (3 * limitIndex > capacity) {
             capacity *= 2;
         } else if (capacity > 1 << 18 && 32 * limitIndex < capacity) {
@@ -231,8 +240,7 @@ final class OperationLog {
             Arrays.fill(buckets, NONE);
             return;
         }
-        longs = Arrays.copyOf(longs, capacity * STRIDE);
-        ints = Arrays.copyOf(ints, capacity * STRIDE);
+        operations = Arrays.copyOf(operations, capacity * STRIDE);
         buckets = new int[2 * capacity];
     }
 }

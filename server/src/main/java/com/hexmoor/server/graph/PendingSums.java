@@ -106,15 +106,16 @@ public final class PendingSums extends Padded {
      * credits of the given total magnitudes. A magnitude of Long.MAX_VALUE stands for any larger one.
      */
     public long evaluate(int tag, long balance, long debits, long credits, long minimum, long maximum, int code) {
-        int offset = tag * STRIDE;
-        long low = balance + records[offset + DEBITS] - debits;
-        long high = balance + records[offset + CREDITS] + credits;
-        // The interval is then narrower than 2^63, so it has wrapped around only if it is reversed.
-        if ((records[offset + STATE] >>> 32 | (debits | credits) >>> 60) == 0 && low <= high && !pool.exactOnly) {
-            return LegRead.evaluate(low, high, minimum, maximum, code);
-        }
         AccountQueue queue = findQueue(tag);
-        if (queue != null && (debits | credits) == 0) {
+        if (queue == null) {
+            int offset = tag * STRIDE;
+            long high = balance + records[offset + CREDITS] + credits;
+            long low = balance + records[offset + DEBITS] - debits;
+            // The interval is then narrower than 2^63, so it has wrapped around only if it is reversed.
+            if ((debits | credits) >>> 60 == 0 && low <= high && !pool.exactOnly) {
+                return LegRead.evaluate(low, high, minimum, maximum, code);
+            }
+        } else if ((debits | credits) == 0) {
             return queue.evaluate(minimum, maximum, code);
         }
         return evaluateBounds(tag, balance, debits, credits, minimum, maximum, code);
@@ -241,6 +242,6 @@ public final class PendingSums extends Padded {
 
     /** Returns whether amount adds exactly 1 to the width of a {@link Bounds}. */
     private static boolean isSummable(long amount) {
-        return Bounds.getWidth(amount) == 1;
+        return (Math.abs(amount) - 1 & -Bounds.WIDTH_UNIT) == 0;
     }
 }

@@ -28,7 +28,7 @@ public final class QueuePool extends Padded {
     final List<QueueTracker> trackers = new ArrayList<>();
 
     /** The entries that {@link #resolveDecidedEntries} will resolve: the id if committed, or else its complement. */
-    final IntArrayList decidedIds = new IntArrayList();
+    private final IntArrayList decidedIds = new IntArrayList();
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
@@ -45,7 +45,7 @@ public final class QueuePool extends Padded {
     private final IdAllocator entryIds = new IdAllocator();
     private final long[] prefetchAccounts = new long[PendingSums.PREFETCH_RUN];
     private AccountQueue[] queues = {};
-    private Entry[] entries = {new Entry(IdAllocator.NONE)};
+    private Entry[] entries = {};
 
     public QueuePool(Scheduling scheduling, Owner owner) {
         this.exactOnly = scheduling == Scheduling.LOCKS;
@@ -96,10 +96,10 @@ public final class QueuePool extends Padded {
         return decidedIds.size() + (sums == null ? 0 : sums.getDecidedCount());
     }
 
-    Entry takeEntry() {
+    Entry takeEntry(AccountQueue queue) {
         int id = entryIds.allocateId();
         if (id >= entries.length) {
-            entries = RecordArrays.growToInclude(entries, id, Entry::new);
+            entries = RecordArrays.growToInclude(entries, id, added -> new Entry(added, queue));
         }
         return entries[id];
     }
@@ -119,9 +119,8 @@ public final class QueuePool extends Padded {
             // This short loop overlaps the cache misses of entries and queues.
             for (int item = 0; item < count; item++) {
                 Entry entry = getDecidedEntry(start + item);
-                AccountQueue queue = queues[entry.queueId];
-                prefetchAccounts[item] = queue.account;
-                sum += entries[entry.nextId].delta + queue.entryCount;
+                prefetchAccounts[item] = entry.queue.account;
+                sum += entry.next.delta + entry.queue.entryCount;
             }
             prefetchSum += sum;
             if (sums != null) {
@@ -132,6 +131,11 @@ public final class QueuePool extends Padded {
             }
         }
         decidedIds.clear();
+    }
+
+    /** Has {@link #resolveDecidedEntries} resolve entry. */
+    void decideEntry(Entry entry, boolean committed) {
+        decidedIds.addInt(committed ? entry.id : ~entry.id);
     }
 
     void markDirty(AccountQueue queue) {
@@ -147,7 +151,7 @@ public final class QueuePool extends Padded {
     }
 
     private void resolveEntry(Entry entry, boolean committed) {
-        AccountQueue queue = queues[entry.queueId];
+        AccountQueue queue = entry.queue;
         queue.resolve(entry, committed);
         if (queue.needsAdvance()) {
             markDirty(queue);

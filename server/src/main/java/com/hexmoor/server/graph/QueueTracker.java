@@ -1,6 +1,6 @@
 package com.hexmoor.server.graph;
 
-import static com.hexmoor.server.graph.IdAllocator.NONE;
+import static java.util.Objects.requireNonNull;
 
 /** The cursor and the published chain of a queue. Only a queue that recently had unsettled checks or closes has one. */
 final class QueueTracker {
@@ -13,8 +13,8 @@ final class QueueTracker {
     int unsettledCount;
     int closeCount;
 
-    /** The first entry that may be unsettled. */
-    int cursorId;
+    /** The first entry that may be unsettled, or the queue's sentinel. */
+    private Entry cursor;
 
     /** The bounds just before the cursor. They never apply to a later entry. */
     final Bounds cursorBounds = new Bounds();
@@ -25,9 +25,9 @@ final class QueueTracker {
     /** The number of consecutive rescans that found the cursor where it was. */
     int stalledRescanCount;
 
-    // The published chain: the entries before firstUnpublishedId, or all entries if that is NONE.
+    // The published chain: the entries before firstUnpublished, which may be the sentinel.
     boolean chained;
-    int firstUnpublishedId;
+    Entry firstUnpublished;
 
     /** Cancels the published entries' amounts that were folded into the next link's delta. */
     long linkCorrection;
@@ -36,6 +36,12 @@ final class QueueTracker {
 
     QueueTracker(AccountQueue queue) {
         this.queue = queue;
+        cursor = queue.sentinel;
+        firstUnpublished = queue.sentinel;
+    }
+
+    boolean hasCursor() {
+        return !cursor.isSentinel();
     }
 
     boolean isBlocked() {
@@ -44,25 +50,25 @@ final class QueueTracker {
 
     /** Called before the queue's bounds include entry. */
     void onAppend(Entry entry) {
-        if (chained && firstUnpublishedId == NONE) {
-            firstUnpublishedId = entry.id;
+        if (chained && firstUnpublished.isSentinel()) {
+            firstUnpublished = entry;
         }
         if (entry.code != Entry.SETTLED || entry.closes) {
             unsettledCount += entry.code != Entry.SETTLED ? 1 : 0;
             closeCount += entry.closes ? 1 : 0;
             changedSinceRescan = true;
-            if (cursorId == NONE) {
-                cursorId = entry.id;
+            if (!hasCursor()) {
+                cursor = entry;
                 cursorBounds.copyFrom(queue);
             }
         }
     }
 
     void onAmountDecided(long position, long amount, boolean committed) {
-        if (cursorId != NONE) {
+        if (hasCursor()) {
             changedSinceRescan = true;
             // Positions suffice: of one operation's entries in a queue, only the last has an amount.
-            if (position < queue.pool.getEntry(cursorId).position) {
+            if (position < cursor.position) {
                 cursorBounds.decide(amount, committed);
             }
         }
@@ -70,30 +76,32 @@ final class QueueTracker {
 
     /** Called before entry is folded into its successor. */
     void onResolve(Entry entry, long appliedAmount) {
-        if (entry.id == cursorId) {
-            cursorId = entry.nextId;
-            cursorBounds.addCommitted(appliedAmount + getNextDelta(entry));
+        if (entry.id == cursor.id) {
+            cursor = entry.next;
+            cursorBounds.addCommitted(appliedAmount + entry.next.delta);
         }
-        if (entry.id == firstUnpublishedId) {
-            firstUnpublishedId = entry.nextId;
-        } else if (chained && entry.nextId == firstUnpublishedId) {
+        if (chained && entry.id == firstUnpublished.id) {
+            firstUnpublished = entry.next;
+        } else if (chained && entry.next.id == firstUnpublished.id) {
             linkCorrection -= entry.delta + appliedAmount;
         }
         unsettledCount -= entry.code != Entry.SETTLED ? 1 : 0;
         closeCount -= entry.closes ? 1 : 0;
         if (!isBlocked()) {
-            cursorId = NONE;
+            cursor = queue.sentinel;
+        }
+    }
+
+    void settleIfAtCursor(Entry entry, DependencyGraph graph) {
+        if (entry.id == cursor.id) {
+            settleCheck(entry, cursorBounds, graph);
         }
     }
 
     /** Settles checks from the cursor on. */
     void advanceCursor(DependencyGraph graph) {
-        while (cursorId != NONE) {
-            Entry entry = queue.pool.getEntry(cursorId);
-            if (!settleCheck(entry, cursorBounds, graph) || entry.closes) {
-                return;
-            }
-            cursorId = isBlocked() ? stepOver(entry, cursorBounds) : NONE;
+        while (hasCursor() && settleCheck(cursor, cursorBounds, graph) && !cursor.closes) {
+            cursor = isBlocked() ? stepOver(cursor, cursorBounds) : queue.sentinel;
         }
     }
 
@@ -102,8 +110,8 @@ final class QueueTracker {
      * Returns the number of entries visited.
      */
     int rescan(Bounds bounds, DependencyGraph graph, boolean visitsEntries) {
-        long cursorPosition = cursorId == NONE ? -1 : queue.pool.getEntry(cursorId).position;
-        boolean stalled = cursorId != NONE && cursorPosition == cursorPositionAtRescan;
+        long cursorPosition = hasCursor() ? cursor.position : -1;
+        boolean stalled = hasCursor() && cursorPosition == cursorPositionAtRescan;
         cursorPositionAtRescan = cursorPosition;
         stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
         if (!stalled || !changedSinceRescan || !visitsEntries) {
@@ -112,10 +120,9 @@ final class QueueTracker {
         changedSinceRescan = false;
         bounds.copyFrom(cursorBounds);
         int visitedCount = 0;
-        for (int id = cursorId; id != NONE; visitedCount++) {
-            Entry entry = queue.pool.getEntry(id);
+        for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
             settleCheck(entry, bounds, graph);
-            id = entry.closes ? NONE : stepOver(entry, bounds);
+            entry = entry.closes ? queue.sentinel : stepOver(entry, bounds);
         }
         return visitedCount;
     }
@@ -125,17 +132,16 @@ final class QueueTracker {
      * ones; refusing debits until credits have raised the lower bound stops that. See journal/stalled-ledgers.md.
      */
     boolean risksMoreStalledChecks() {
-        if (cursorId == NONE || stalledRescanCount < LONG_STALL_RESCANS || unsettledCount < MIN_STALLED_CHECKS) {
+        if (!hasCursor() || stalledRescanCount < LONG_STALL_RESCANS || unsettledCount < MIN_STALLED_CHECKS) {
             return false;
         }
-        Entry stalled = queue.pool.getEntry(cursorId);
         // A debit's minimum plus its amount is the lowest balance that the overdraft limit allows.
-        return queue.isWithinWidthOf((double) stalled.getMinimum() + stalled.amount);
+        return queue.isWithinWidthOf((double) cursor.getMinimum() + cursor.amount);
     }
 
     void endChain() {
         chained = false;
-        firstUnpublishedId = NONE;
+        firstUnpublished = queue.sentinel;
     }
 
     private boolean settleCheck(Entry entry, Bounds bounds, DependencyGraph graph) {
@@ -148,17 +154,13 @@ final class QueueTracker {
         }
         entry.code = Entry.SETTLED;
         unsettledCount--;
-        graph.addOwnRead(graph.getDecision(entry), entry.rank, read);
+        graph.addOwnRead(requireNonNull(entry.decision), entry.rank, read);
         return true;
     }
 
-    private int stepOver(Entry entry, Bounds bounds) {
+    private static Entry stepOver(Entry entry, Bounds bounds) {
         bounds.addUndecided(entry.amount);
-        bounds.addCommitted(getNextDelta(entry));
-        return entry.nextId;
-    }
-
-    private long getNextDelta(Entry entry) {
-        return entry.nextId == NONE ? 0 : queue.pool.getEntry(entry.nextId).delta;
+        bounds.addCommitted(entry.next.delta);
+        return entry.next;
     }
 }
