@@ -13,7 +13,10 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /** Turns evaluated operations into outcomes, at once or through the graph, and records every outcome. */
 final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
@@ -40,6 +43,13 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     private final long[] unstoredOutcomes = new long[256];
 
     private int unstoredCount;
+
+    // The entries that linkChecks will attach to their decisions.
+    private final List<Decision> unattachedDecisions = new ArrayList<>();
+    private final IntArrayList unattachedHandles = new IntArrayList();
+
+    /** The checks that linkChecks will decide, each as (handle << 1 | 1 if committed) and then its amount. */
+    private final LongArrayList decidedChecks = new LongArrayList();
 
     Decider(History history, List<QueuePool> pools, OutcomeHash outcomeHash) {
         this.history = history;
@@ -72,7 +82,8 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     }
 
     /**
-     * Takes over the results of a plan, which lies in one range of the outcome hash.
+     * Takes over the results of a plan, which lies in one range of the outcome hash. It touches no account or queue, so
+     * workers may change those meanwhile; {@link #linkChecks} must follow before the graph is drained.
      *
      * @param allEnqueued whether operations that can be decided alone have entries too
      */
@@ -92,6 +103,20 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
                 decideGeneral(plan, operation, allEnqueued);
             }
         }
+    }
+
+    /** Completes {@link #decideRemaining} with its changes to the shards' queues. */
+    void linkChecks() {
+        for (int item = 0; item < unattachedDecisions.size(); item++) {
+            graph.attach(unattachedDecisions.get(item), unattachedHandles.getInt(item));
+        }
+        for (int item = 0; item < decidedChecks.size(); item += 2) {
+            long packed = decidedChecks.getLong(item);
+            graph.decideCheck((int) (packed >> 1), decidedChecks.getLong(item + 1), (packed & 1) != 0);
+        }
+        unattachedDecisions.clear();
+        unattachedHandles.clear();
+        decidedChecks.clear();
     }
 
     /** Applies other replicas' reads and outcomes. The caller drains the graph. */
@@ -220,7 +245,8 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         }
         for (int index = plan.getCheckStart(operation); enqueued && index < plan.getCheckLimit(operation); index++) {
             int check = plan.checks.order[index];
-            graph.decideCheck(plan.checks.handles[check], plan.checks.amounts[check], outcome == Outcome.COMMITTED);
+            decidedChecks.addLong((long) plan.checks.handles[check] << 1 | (outcome == Outcome.COMMITTED ? 1 : 0));
+            decidedChecks.addLong(plan.checks.amounts[check]);
         }
         finish(plan, operation, outcome);
     }
@@ -247,7 +273,10 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         PlanChecks checks = plan.checks;
         for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
             int check = checks.order[index];
-            if (checks.handles[check] != PlanChecks.NO_HANDLE) {
+            if (checks.handles[check] > 0) {
+                unattachedDecisions.add(decision);
+                unattachedHandles.addInt(checks.handles[check]);
+            } else if (checks.handles[check] != PlanChecks.NO_HANDLE) {
                 graph.attachCheck(decision, checks.getRank(check), checks.handles[check], checks.amounts[check]);
             }
             if (checks.reads[check] != LegRead.UNSETTLED) {

@@ -15,10 +15,12 @@ import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
 import java.math.BigInteger;
-import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
 final class Executor {
+    private static final int TYPICAL_ITEM_BYTES = 40;
+
     final Accounts accounts;
     final AccountHash accountHash;
     final Decider decider;
@@ -32,6 +34,7 @@ final class Executor {
     private final History history;
     private final IdKeys idKeys;
     private final PlanRunner runner;
+    private final PlanPipeline pipeline;
     private final PlanInput input = new PlanInput();
     private final NodeRuntime runtime;
     private final WorkerSelector selector = new WorkerSelector();
@@ -56,10 +59,10 @@ final class Executor {
         graph = decider.graph;
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
-        var plans = new Plan[accounts.shards.length];
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        Arrays.setAll(plans, index -> new Plan(input, ledger, ledgerCode, idKeys, plans.length));
-        runner = new PlanRunner(plans, runtime.getWorkers(), history, idIndex, accounts.shards, decider);
+        Supplier<Plan> createPlan = () -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length);
+        runner = new PlanRunner(createPlan.get(), history, idIndex, accounts.shards, decider);
+        pipeline = new PlanPipeline(runner, runtime.getWorkers(), createPlan);
         parallelThreshold = settings.getInt("parallel_threshold", 1024);
         selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
     }
@@ -84,24 +87,29 @@ final class Executor {
     }
 
     long findLocation(long principal, long idHigh, long idLow) {
-        return runner.getIdChecker().findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
+        return runner.idCheckers[0].findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
     }
 
     /** Executes the items of a slice that starts at the cursor. */
     void executeSlice(ByteReader items, LogCursor end) {
         startInput(items.getArray(), false);
+        if (canUseWorkers()
+                && selector.prefersWorkers()
+                && items.getRemaining() / TYPICAL_ITEM_BYTES >= parallelThreshold) {
+            pipeline.wakeWorkers();
+        }
         long position = cursor.position();
         long timeMillis = 0;
         while (items.hasRemaining()) {
-            long positionDelta = items.readVarint();
+            long positionDelta = readShortVarint(items);
             if (positionDelta == 0) {
                 timeMillis = items.readVarint();
             } else {
                 position += positionDelta;
                 hashAccountsIfDue(position);
-                int length = items.readCount();
-                input.addOperation(
-                        position, timeMillis, history.reserve(length), Outcome.UNDECIDED, items.skip(length), length);
+                int length = Math.clamp(readShortVarint(items), -1, Integer.MAX_VALUE);
+                int offset = items.skip(length);
+                input.addOperation(position, timeMillis, history.reserve(length), Outcome.UNDECIDED, offset, length);
             }
         }
         finishInput(end);
@@ -186,6 +194,12 @@ final class Executor {
         graph.drain();
     }
 
+    /** Each item's offset depends on these values, so a predicted branch is faster than the reader's arithmetic. */
+    private static long readShortVarint(ByteReader in) {
+        int first = in.readByte();
+        return first < 0x80 ? first : in.readVarint() << 7 | (first & 0x7F);
+    }
+
     private boolean canUseWorkers() {
         return accounts.shards.length > 1 && inlineHolds == 0;
     }
@@ -204,9 +218,9 @@ final class Executor {
     private void runLargeInput() {
         long startNanos = runtime.getNanoTime();
         if (selector.prefersWorkers()) {
-            runner.runOnWorkers(getMinParallelEntryCount());
+            pipeline.runInput(getMinParallelEntryCount());
         } else {
-            runner.runInline();
+            runner.runInput();
         }
         if (selectsWorkers) {
             selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
@@ -229,7 +243,7 @@ final class Executor {
             if (canUseWorkers() && input.count >= parallelThreshold) {
                 runLargeInput();
             } else {
-                runner.runInline();
+                runner.runInput();
             }
             input.count = 0;
         }
