@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 
 /** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
 final class Executor {
+    /** Estimates the operation count of a slice that is not yet parsed. */
     private static final int TYPICAL_ITEM_BYTES = 40;
 
     final Accounts accounts;
@@ -62,8 +63,8 @@ final class Executor {
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
         Supplier<Plan> createPlan = () -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length);
         runner = new PlanRunner(createPlan.get(), history, idIndex, accounts.shards, decider);
-        pipeline = new PlanPipeline(runner, runtime.getWorkers(), createPlan);
         parallelThreshold = settings.getInt("parallel_threshold", 1024);
+        pipeline = new PlanPipeline(runner, runtime.getWorkers(), createPlan, parallelThreshold);
         selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
     }
 

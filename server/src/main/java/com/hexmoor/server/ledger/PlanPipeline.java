@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanPipeline {
     /** A longer round has fewer barriers, but looser bounds, and its accounts leave the caches between the stages. */
-    private static final int PLAN_OPERATIONS = 256;
+    private static final int MAX_PLAN_OPERATIONS = 256;
 
     private static final int STAGE_COUNT = 4;
 
@@ -79,6 +79,7 @@ final class PlanPipeline {
     private final PlanInput input;
     private final AccountShard[] shards;
     private final Decider decider;
+    private final int planOperationCount;
     private final Round[] rounds = new Round[STAGE_COUNT];
 
     /**
@@ -95,7 +96,9 @@ final class PlanPipeline {
     private @Nullable Round deciding;
     private boolean isProvable;
 
-    PlanPipeline(PlanRunner runner, WorkerPool workers, Supplier<Plan> createPlan) {
+    /** A parallelThreshold below the size of a plan shortens the plans, so that small inputs fill the pipeline too. */
+    PlanPipeline(PlanRunner runner, WorkerPool workers, Supplier<Plan> createPlan, int parallelThreshold) {
+        planOperationCount = Math.clamp(parallelThreshold, 1, MAX_PLAN_OPERATIONS);
         this.runner = runner;
         this.workers = workers;
         input = runner.input;
@@ -111,7 +114,7 @@ final class PlanPipeline {
 
     /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
     void runInput(int minEntryCount) {
-        int roundCount = Math.ceilDiv(input.count, PLAN_OPERATIONS * shards.length);
+        int roundCount = Math.ceilDiv(input.count, planOperationCount * shards.length);
         for (int step = 0; step < roundCount || proving != null || applying != null; step++) {
             decoding = step < roundCount ? startRound(step, roundCount) : null;
             workers.runAll(shards.length * tasks.size(), this::runTask);

@@ -76,6 +76,25 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     }
 
     @Test
+    void chainWhoseReadsArriveTogetherIsDecidedByOneDrain() {
+        startAccount(Scheduling.BOUNDS, 100);
+        long[] amounts = {-60, -60, 30, -60, -11};
+        var reads = new ByteWriter().writeByte(Rank.FIRST_LEG).writeSignedVarint(LegRead.PASSED);
+        reads.writeByte(Rank.FIRST_LEG + 2).writeSignedVarint(LegRead.PASSED);
+        for (int index = 0; index < amounts.length; index++) {
+            addTransfer(index + 1, amounts[index]);
+        }
+        for (long position = 1; position <= amounts.length; position++) {
+            graph.addRemoteReads(graph.findDecision(position), reads.getArray(), 0, reads.getLength());
+        }
+        graph.drain();
+        int committed = Outcome.COMMITTED;
+        assertThat(outcomes)
+                .isEqualTo(Map.of(1L, committed, 2L, OWN_FAILURE, 3L, committed, 4L, committed, 5L, OWN_FAILURE));
+        assertThat(queue.getBalance()).isEqualTo(10);
+    }
+
+    @Test
     void failingLegReleasesItsAmountBeforeTheOutcomeIsFinal() {
         startAccount(Scheduling.BOUNDS, 100);
         addTransfer(1, -60);
