@@ -54,7 +54,7 @@ final class SettingRules {
         addRange("gateway_max_buffered_bytes", 1, MAX_LONG);
 
         addRange("election_timeout_millis", 5, MAX_INT);
-        addRange("leader_busy_bytes_per_second", 0, MAX_LONG);
+        addRange("chunk_copy_min_bytes", 1, MAX_INT);
         addRange("batch_interval_micros", 0, MAX_INT);
         addRange("batch_max_bytes", 1, 16 << 20);
         addRange("slice_max_bytes", 1, 16 << 20);

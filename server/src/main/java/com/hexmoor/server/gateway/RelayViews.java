@@ -43,11 +43,11 @@ final class RelayViews {
     private long lastReportNanos;
     private long highestPosition;
 
-    RelayViews(NodeRuntime runtime, long session) {
+    RelayViews(NodeRuntime runtime, PeerLinks peerLinks, long session) {
         this.runtime = runtime;
         this.session = session;
         relays = new RelayTree(runtime.getCluster()).findRoots();
-        peerLinks = new PeerLinks(runtime);
+        this.peerLinks = peerLinks;
         links = new Link[relays.size()];
         reports = new Report[relays.size()];
         ledgers = new ClusterHealth.Ledger[runtime.getCluster().ledgers().size()];

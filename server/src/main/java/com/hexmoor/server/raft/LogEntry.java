@@ -103,6 +103,11 @@ public final class LogEntry {
         return bytes[offset + TYPE_OFFSET];
     }
 
+    /** Returns the size of the entry, including its header. */
+    public int getLength() {
+        return length;
+    }
+
     public long getIndex() {
         return Bytes.getLong(bytes, offset + INDEX_OFFSET);
     }

@@ -32,6 +32,13 @@ public final class Raft {
         void applyEntry(LogEntry entry);
     }
 
+    /** Sends the messages that carry entries. */
+    @FunctionalInterface
+    public interface AppendSender {
+        /** message ends with the bytes of entries. */
+        void sendAppend(Link link, ByteWriter message, List<LogEntry> entries);
+    }
+
     /** The indexes from fromIndex up to, but not including, toIndex. */
     public record IndexRange(long fromIndex, long toIndex) {}
 
@@ -45,9 +52,9 @@ public final class Raft {
     private @Nullable Follower follower;
 
     /** Applies the entries that the recovered log knows to be committed. */
-    public Raft(NodeRuntime runtime, SegmentLog log, StateMachine stateMachine) {
+    public Raft(NodeRuntime runtime, SegmentLog log, StateMachine stateMachine, AppendSender appendSender) {
         this.log = log;
-        state = new RaftState(runtime, log, stateMachine);
+        state = new RaftState(runtime, log, stateMachine, appendSender);
         restartRule = new RestartRule(state);
         election = new Election(state, restartRule);
         readQueue = runtime.createBackgroundQueue("log-read");

@@ -25,12 +25,14 @@ final class RaftState {
     final GroupClock clock;
 
     private final Raft.StateMachine stateMachine;
+    private final Raft.AppendSender appendSender;
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
     private long term;
     private long commitIndex;
 
-    RaftState(NodeRuntime runtime, SegmentLog log, Raft.StateMachine stateMachine) {
+    RaftState(NodeRuntime runtime, SegmentLog log, Raft.StateMachine stateMachine, Raft.AppendSender appendSender) {
+        this.appendSender = appendSender;
         this.runtime = runtime;
         this.log = log;
         this.stateMachine = stateMachine;
@@ -96,7 +98,11 @@ final class RaftState {
                 && heldMessages.getFirst().message.term() <= log.getWriter().getDurableTerm()) {
             HeldMessage held = heldMessages.removeFirst();
             held.message.encode(out.clear().writeByte(TIMESTAMPED_MESSAGE).writeLong(runtime.getEpochMillis()));
-            held.link.send(out);
+            if (held.message instanceof RaftMessage.Append append) {
+                appendSender.sendAppend(held.link, out, append.entries());
+            } else {
+                held.link.send(out);
+            }
         }
     }
 }

@@ -95,10 +95,6 @@ public final class SegmentLog {
         return writer.getDiskSpace();
     }
 
-    public long getAppendedBytes() {
-        return getWriter().getAppendedBytes();
-    }
-
     public long getUnwrittenBytes() {
         return writer.getUnwrittenBytes();
     }

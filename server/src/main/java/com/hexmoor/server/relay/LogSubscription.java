@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a relay subscribed to a sequencer: its own zone's, unless that one is silent, slow or a busy leader. */
+/** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, and otherwise another. */
 final class LogSubscription {
     /** The position that asks for the newest batch. */
     static final long NEWEST = -1;
@@ -28,11 +28,8 @@ final class LogSubscription {
     private long retryNanos;
     private long liveUntilNanos;
 
-    /** A second subscription, to a preferred sequencer, that replaces the first if it is not behind. */
+    /** A second subscription, to the home sequencer, that replaces the first if it is not behind. */
     private @Nullable Link probe;
-
-    private int probeIndex;
-    private boolean leavesBusyLeader;
 
     private long probePosition;
     private long nextProbeNanos;
@@ -62,7 +59,7 @@ final class LogSubscription {
             closeLink();
             link = probe;
             probe = null;
-            sequencerIndex = probeIndex;
+            sequencerIndex = 0;
         }
         if (!from.equals(link)) {
             return false;
@@ -78,14 +75,6 @@ final class LogSubscription {
             nextLeaveNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
             closeLink();
         }
-    }
-
-    /** Handles the request of a busy leader to use a follower. The relay stays until one has answered. */
-    void onLeaderBusy(Link from) {
-        if (from.equals(probe)) {
-            closeProbe();
-        }
-        leavesBusyLeader |= from.equals(link);
     }
 
     /** Ends the subscription; the next one starts with the home sequencer. */
@@ -109,11 +98,9 @@ final class LogSubscription {
             timeoutNanos = nowNanos + CONNECT_TIMEOUT_NANOS;
             retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
             nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
-        } else if (leavesBusyLeader || (sequencerIndex != 0 && nowNanos >= nextProbeNanos)) {
+        } else if (sequencerIndex != 0 && nowNanos >= nextProbeNanos) {
             closeProbe();
-            probeIndex = leavesBusyLeader ? findNextIndex() : 0;
-            leavesBusyLeader = false;
-            probe = subscribe(probeIndex, afterPosition);
+            probe = subscribe(0, afterPosition);
             probePosition = afterPosition;
             nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
         }
@@ -128,12 +115,6 @@ final class LogSubscription {
         return from.equals(link);
     }
 
-    /** Returns a sequencer other than the current one, and other than the last probed one. */
-    private int findNextIndex() {
-        int index = (probeIndex + 1) % sequencers.size();
-        return index == sequencerIndex ? (index + 1) % sequencers.size() : index;
-    }
-
     private Link subscribe(int index, long afterPosition) {
         Link opened = runtime.connect(sequencers.get(index).index());
         opened.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition));
@@ -141,7 +122,6 @@ final class LogSubscription {
     }
 
     private void closeLink() {
-        leavesBusyLeader = false;
         if (link != null) {
             link.close();
             link = null;

@@ -1,6 +1,8 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.chunks.ChunkCache;
+import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -34,6 +36,7 @@ public final class RelayNode implements Node {
 
     private final NodeRuntime runtime;
     private final LogSubscription log;
+    private final MessageAssembler assembler;
     private final Gateways gateways;
     private final PeerRelays peerRelays;
     private final Leaves leaves = new Leaves(this);
@@ -54,6 +57,7 @@ public final class RelayNode implements Node {
     public RelayNode(NodeRuntime runtime) {
         this.runtime = runtime;
         log = new LogSubscription(runtime);
+        assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
         gateways = new Gateways(runtime.getCluster().nodes().size());
         slicer = runtime.createBackgroundQueue("slicer");
         peerRelays = new PeerRelays(runtime);
@@ -71,6 +75,10 @@ public final class RelayNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        assembler.onMessage(link, message);
+    }
+
+    private void routeMessage(Link link, ByteReader message) {
         long nowNanos = runtime.getNanoTime();
         int type = message.readByte();
         switch (type) {
@@ -85,7 +93,6 @@ public final class RelayNode implements Node {
                     skipToNewest("the sequencer cannot continue from the relay's position");
                 }
             }
-            case MessageType.LEADER_BUSY -> log.onLeaderBusy(link);
             case MessageType.PUBLICATION -> zone.onPublication(link, message, nowNanos);
             case MessageType.MULTIPLEXED -> leaves.onMultiplexed(link, message);
             case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message, nowNanos);
@@ -102,6 +109,7 @@ public final class RelayNode implements Node {
 
     @Override
     public void onClosed(Link link) {
+        assembler.onClosed(link);
         gateways.remove(link);
         leaves.onClosed(link);
         zone.removeNode(link);
@@ -114,6 +122,7 @@ public final class RelayNode implements Node {
             log.leaveSlowSequencer(nowNanos);
         }
         long deadline = log.doWork(following ? zone.getReceivedCursor().position() : LogSubscription.NEWEST, nowNanos);
+        deadline = Math.min(deadline, assembler.doWork(nowNanos));
         if (following && zone.advance()) {
             deadline = nowNanos;
         }

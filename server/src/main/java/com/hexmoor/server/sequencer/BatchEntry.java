@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The payload of a batch's log entry: the set of its ledgers, each chunk's first unplaced sequence number, and then the
@@ -62,6 +63,22 @@ record BatchEntry(BitSet ledgers, List<Long> firstUnplacedNumbers, Batch batch, 
         }
         int batchOffset = in.getOffset();
         return new BatchEntry(ledgers, firstUnplacedNumbers, Batch.decode(in), batchOffset);
+    }
+
+    /** Returns the offsets of the batches in a message of messageLength bytes that ends with entries. */
+    static IntArrayList findBatchOffsets(List<LogEntry> entries, int messageLength) {
+        var offsets = new IntArrayList();
+        int payloadOffset =
+                messageLength - entries.stream().mapToInt(LogEntry::getLength).sum() + LogEntry.HEADER_BYTES;
+        for (LogEntry entry : entries) {
+            if (entry.getType() == SequencerState.BATCH_ENTRY) {
+                offsets.addInt(payloadOffset
+                        + decode(entry).batchOffset
+                        - entry.readPayload().getOffset());
+            }
+            payloadOffset += entry.getLength();
+        }
+        return offsets;
     }
 
     /** A bijection of checksum for any value, so that logs that have diverged never converge again. */

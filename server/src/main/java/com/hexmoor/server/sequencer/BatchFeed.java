@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.SegmentLog;
@@ -12,6 +13,7 @@ import com.hexmoor.server.wire.MessageType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.IntArrayList;
 
 /** Streams committed batches to subscribed relays, from memory or, for a lagging relay, from the disk. */
 final class BatchFeed {
@@ -20,7 +22,6 @@ final class BatchFeed {
     private static final long MAX_QUEUED_BYTES = 8 << 20;
     private static final long HEARTBEAT_INTERVAL_NANOS = 50_000_000;
     private static final long BACKPRESSURE_RETRY_NANOS = 2_000_000;
-    private static final long RATE_INTERVAL_NANOS = 1_000_000_000;
 
     private static final class Subscription {
         final Link link;
@@ -41,25 +42,20 @@ final class BatchFeed {
     private final BackgroundQueue readQueue;
     private final Map<Link, Subscription> subscriptions = new LinkedHashMap<>();
     private final ByteWriter out = new ByteWriter();
-    private final long busyBytesPerSecond;
-    private long rateStartNanos;
-    private long rateStartBytes;
-    private boolean isBusyLeader;
+    private final IntArrayList batchOffsets = new IntArrayList();
+    private final CompactSender sender;
 
-    BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
+    BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, CompactSender sender) {
+        this.sender = sender;
         this.raft = raft;
         this.log = log;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("batch-read");
-        // Saves the leader a third of its output. Off by default, because one slow follower then leaves the other to
-        // feed all three relays; turn it on where the leader's bandwidth binds. See journal/cluster-latency.md.
-        busyBytesPerSecond = runtime.getCluster().settings().getLong("leader_busy_bytes_per_second", Long.MAX_VALUE);
     }
 
     /** Starts a subscription, replacing any earlier one on link. */
     void subscribe(Link link, long afterPosition) {
         subscriptions.put(link, new Subscription(link, afterPosition));
-        announceIfBusy(link);
     }
 
     void onClosed(Link link) {
@@ -68,29 +64,11 @@ final class BatchFeed {
 
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(long nowNanos) {
-        measureRate(nowNanos);
         long deadlineNanos = Long.MAX_VALUE;
         for (Subscription subscription : subscriptions.values()) {
             deadlineNanos = Math.min(deadlineNanos, serveSubscription(subscription, nowNanos));
         }
         return deadlineNanos;
-    }
-
-    /** A leader already sends two copies of the log, and a follower knows of a commit no later than it does. */
-    private void measureRate(long nowNanos) {
-        if (nowNanos - rateStartNanos >= RATE_INTERVAL_NANOS) {
-            double bytesPerSecond = (log.getAppendedBytes() - rateStartBytes) * 1e9 / (nowNanos - rateStartNanos);
-            isBusyLeader = raft.isLeader() && bytesPerSecond > busyBytesPerSecond;
-            rateStartNanos = nowNanos;
-            rateStartBytes = log.getAppendedBytes();
-            subscriptions.keySet().forEach(this::announceIfBusy);
-        }
-    }
-
-    private void announceIfBusy(Link link) {
-        if (isBusyLeader) {
-            link.send(out.clear().writeByte(MessageType.LEADER_BUSY));
-        }
     }
 
     private long serveSubscription(Subscription subscription, long nowNanos) {
@@ -143,14 +121,16 @@ final class BatchFeed {
             return;
         }
         startMessage();
+        batchOffsets.clear();
         for (LogEntry entry : entries) {
             if (entry.getType() == SequencerState.BATCH_ENTRY) {
                 ByteReader payload = entry.readPayload();
                 payload.skip(BatchEntry.decode(entry).batchOffset() - payload.getOffset());
+                batchOffsets.addInt(out.getLength());
                 out.writeBytes(payload.getArray(), payload.getOffset(), payload.getRemaining());
             }
         }
-        subscription.link.send(out);
+        sender.sendMessage(subscription.link, out, batchOffsets);
         subscription.sentPosition = entries.getLast().getPosition();
     }
 

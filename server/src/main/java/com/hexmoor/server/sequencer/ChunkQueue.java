@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.chunks.ChunkCopier;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
@@ -20,6 +21,7 @@ final class ChunkQueue {
     private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, long appendNanos) {}
 
     private final long session;
+    private final ChunkCopier copier;
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
     private final ArrayDeque<PendingChunk> chunksInFlight = new ArrayDeque<>();
     private final ArrayDeque<PendingChunk> chunksToSend = new ArrayDeque<>();
@@ -28,7 +30,8 @@ final class ChunkQueue {
     private long unplacedBytes;
     private long bytesInFlight;
 
-    ChunkQueue(long session) {
+    ChunkQueue(long session, ChunkCopier copier) {
+        this.copier = copier;
         this.session = session;
     }
 
@@ -81,7 +84,10 @@ final class ChunkQueue {
             bytesInFlight += chunk.length();
             lastSentSequenceNumber = Math.max(lastSentSequenceNumber, chunk.sequenceNumber());
             new SubmittedChunk(
-                            chunksInFlight.getFirst().chunk.sequenceNumber(), chunksInFlight.getLast().ledgers, chunk)
+                            chunksInFlight.getFirst().chunk.sequenceNumber(),
+                            chunksInFlight.getLast().ledgers,
+                            copier.sendCopies(chunk, link.getPeer()),
+                            chunk)
                     .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
             link.send(out);
         }

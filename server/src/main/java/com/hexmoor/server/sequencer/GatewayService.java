@@ -3,6 +3,8 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.chunks.ChunkCache;
+import com.hexmoor.server.chunks.ChunkCopy;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
@@ -36,13 +38,15 @@ final class GatewayService {
 
     private final Raft raft;
     private final SequencerState committedState;
+    private final ChunkCache chunkCache;
     private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
     private final ByteWriter out = new ByteWriter();
     private @Nullable Proposer proposer;
     private boolean isAdmitting;
     private long admissionEpoch;
 
-    GatewayService(Raft raft, SequencerState committedState) {
+    GatewayService(Raft raft, SequencerState committedState, ChunkCache chunkCache) {
+        this.chunkCache = chunkCache;
         this.raft = raft;
         this.committedState = committedState;
     }
@@ -135,6 +139,9 @@ final class GatewayService {
     }
 
     private void onChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
+        if (!submitted.recipients().isEmpty()) {
+            chunkCache.addCopy(new ChunkCopy(submitted.recipients(), submitted.chunk()));
+        }
         Placement placement = committedState
                 .getSessions()
                 .findPlacement(gateway.session, submitted.chunk().sequenceNumber());

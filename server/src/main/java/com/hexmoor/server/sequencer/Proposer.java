@@ -154,7 +154,7 @@ final class Proposer {
         if (!ledgers.isEmpty()) {
             long number = state.getSessions().getLastSequenceNumber(0) + 1;
             var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
-            appendBatch(List.of(new SubmittedChunk(number, ledgers, chunk)));
+            appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), chunk)));
         }
     }
 }

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.chunks.ChunkCopier;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -67,13 +68,13 @@ public final class SequencerClient {
     private long lastSentCommandId;
 
     /** session is a random non-zero number that identifies this gateway process. */
-    public SequencerClient(NodeRuntime runtime, long session, Listener listener) {
+    public SequencerClient(NodeRuntime runtime, PeerLinks peerLinks, long session, Listener listener) {
         this.runtime = runtime;
         this.session = session;
         this.listener = listener;
-        chunks = new ChunkQueue(session);
+        chunks = new ChunkQueue(session, new ChunkCopier(runtime, peerLinks));
         tokens = new TokenCache(listener::onTokenTableChanged);
-        peerLinks = new PeerLinks(runtime);
+        this.peerLinks = peerLinks;
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         helloLinks = new Link[sequencers.size()];
     }

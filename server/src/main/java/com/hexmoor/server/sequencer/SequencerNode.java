@@ -1,7 +1,11 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.chunks.ChunkCache;
+import com.hexmoor.server.chunks.CompactSender;
+import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
@@ -24,6 +28,8 @@ public final class SequencerNode implements Node {
     private final NodeRuntime runtime;
     private final SequencerState committedState = new SequencerState();
     private final SegmentLog log;
+    private final CompactSender compactSender;
+    private final MessageAssembler assembler;
     private final Raft raft;
     private final GatewayService gateways;
     private final BatchFeed batchFeed;
@@ -41,9 +47,12 @@ public final class SequencerNode implements Node {
         this.runtime = runtime;
         maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 4);
         log = new SegmentLog(runtime);
-        raft = new Raft(runtime, log, this::applyEntry);
-        gateways = new GatewayService(raft, committedState);
-        batchFeed = new BatchFeed(runtime, raft, log, committedState);
+        var chunkCache = new ChunkCache(runtime);
+        compactSender = new CompactSender(runtime, chunkCache);
+        assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
+        raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
+        gateways = new GatewayService(raft, committedState, chunkCache);
+        batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
@@ -52,6 +61,10 @@ public final class SequencerNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        assembler.onMessage(link, message);
+    }
+
+    private void routeMessage(Link link, ByteReader message) {
         int type = message.readByte();
         if (type <= Raft.LAST_MESSAGE_TYPE) {
             raft.onMessage(link, type, message);
@@ -64,6 +77,7 @@ public final class SequencerNode implements Node {
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link.getPeer(), message);
+                case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
                 case MessageType.PING -> roundTrips.onPing(link, message);
                 case MessageType.PONG -> roundTrips.onPong(link, message);
                 default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
@@ -73,6 +87,7 @@ public final class SequencerNode implements Node {
 
     @Override
     public void onClosed(Link link) {
+        assembler.onClosed(link);
         raft.onClosed(link);
         gateways.onClosed(link);
         batchFeed.onClosed(link);
@@ -89,6 +104,7 @@ public final class SequencerNode implements Node {
         retention.checkSegments(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
         gateways.sendOutput(nowNanos, !isLogBehindReplica());
         slices.startScans();
         // The successor may need this node's vote, so it stays until that election has ended.
@@ -143,6 +159,10 @@ public final class SequencerNode implements Node {
     private void applyEntry(LogEntry entry) {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
+    }
+
+    private void sendAppend(Link link, ByteWriter message, List<LogEntry> entries) {
+        compactSender.sendMessage(link, message, BatchEntry.findBatchOffsets(entries, message.getLength()));
     }
 
     private void updateProposer() {

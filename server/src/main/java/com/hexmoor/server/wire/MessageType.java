@@ -29,9 +29,6 @@ public final class MessageType {
     /** Reply to PING: its time, then the varint median round trip to the third sequencer in nanoseconds, or 0. */
     public static final int PONG = 47;
 
-    /** Sequencer to relay: no body. This sequencer leads under a high load, so a follower should feed the relay. */
-    public static final int LEADER_BUSY = 48;
-
     /** Gateway to relay: long session. Starts the RESULTS and HEALTH messages on this link. */
     public static final int SUBSCRIBE_RESULTS = 50;
 
@@ -82,6 +79,18 @@ public final class MessageType {
 
     /** Reply to QUERY: varint request id, then the answer. */
     public static final int QUERY_REPLY = 71;
+
+    /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
+    public static final int CHUNK_COPY = 80;
+
+    /** Sequencer to sequencer or relay: another message as sized sections, with a chunk id between each two. */
+    public static final int COMPACT = 81;
+
+    /** To the sender of a COMPACT message: chunk ids. */
+    public static final int FETCH_CHUNKS = 82;
+
+    /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
+    public static final int CHUNK_UNAVAILABLE = 83;
 
     private MessageType() {}
 }

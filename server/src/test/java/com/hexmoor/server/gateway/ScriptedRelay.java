@@ -3,6 +3,8 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.chunks.ChunkCache;
+import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -52,6 +54,7 @@ final class ScriptedRelay implements Node {
 
     private final NodeRuntime runtime;
     private final PeerLinks peerLinks;
+    private final MessageAssembler assembler;
     private final Map<Long, Link> gateways = new LinkedHashMap<>();
     private final ArrayDeque<QueuedChunk> queue = new ArrayDeque<>();
     private Link sequencerLink;
@@ -61,10 +64,15 @@ final class ScriptedRelay implements Node {
     ScriptedRelay(NodeRuntime runtime) {
         this.runtime = runtime;
         peerLinks = new PeerLinks(runtime);
+        assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
     }
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        assembler.onMessage(link, message);
+    }
+
+    private void routeMessage(Link link, ByteReader message) {
         switch (message.readByte()) {
             case MessageType.SUBSCRIBE_RESULTS -> gateways.put(message.readLong(), link);
             case MessageType.BATCHES -> {
@@ -91,6 +99,10 @@ final class ScriptedRelay implements Node {
 
     @Override
     public long doWork(long nowNanos) {
+        return Math.min(assembler.doWork(nowNanos), runTimers(nowNanos));
+    }
+
+    private long runTimers(long nowNanos) {
         Link link = peerLinks.getLink(runtime.getSelf().zone());
         if (!link.equals(sequencerLink)) {
             sequencerLink = link;

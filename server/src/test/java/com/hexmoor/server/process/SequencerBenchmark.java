@@ -169,7 +169,8 @@ public final class SequencerBenchmark {
     private Node createRelay(NodeRuntime runtime) {
         var links = new PeerLinks(runtime);
         var subscribedLink = new Link[1];
-        return new ScriptedNode(
+        return ScriptedNode.createAssembling(
+                runtime,
                 (_, message) -> {
                     if (message.readByte() == MessageType.BATCHES) {
                         relayedPosition.accumulateAndGet(message.readVarint(), Math::max);
@@ -209,7 +210,8 @@ public final class SequencerBenchmark {
 
         LoadGenerator(NodeRuntime runtime) {
             this.runtime = runtime;
-            client = new SequencerClient(runtime, runtime.getSelf().index(), this);
+            client = new SequencerClient(
+                    runtime, new PeerLinks(runtime), runtime.getSelf().index(), this);
             nextChunkNanos = runtime.getNanoTime();
         }
 

@@ -16,7 +16,11 @@ class GatewayProtocolFuzzTest {
     static Stream<byte[]> listMessages() {
         var creation =
                 new TokenCommand.Create("ab", "bank", TokenRole.READ, new Scope(List.of(new ScopeRange(0, 1, 2))));
-        var chunk = new SubmittedChunk(1, BitSet.valueOf(new long[] {5}), new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
+        var chunk = new SubmittedChunk(
+                1,
+                BitSet.valueOf(new long[] {5}),
+                BitSet.valueOf(new long[] {6}),
+                new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
         return Stream.<Consumer<ByteWriter>>of(
                         out -> chunk.encode(out.writeByte(GatewayProtocol.APPEND_CHUNK)),
                         out -> creation.encode(out.writeByte(GatewayProtocol.TOKEN_COMMAND)),

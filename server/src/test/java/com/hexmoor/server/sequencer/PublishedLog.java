@@ -29,7 +29,7 @@ final class PublishedLog {
     /** Returns a relay that subscribes to one sequencer, from the start again after each reconnect. */
     Node createRelay(NodeRuntime runtime, int sequencer) {
         var relay = new Relay(new PeerLinks(runtime), sequencer);
-        return new ScriptedNode(relay::onMessage, relay::doWork);
+        return ScriptedNode.createAssembling(runtime, relay::onMessage, relay::doWork);
     }
 
     /** Returns the end of the run of batches from the start. */

@@ -52,6 +52,7 @@ class SequencerSimulationTest {
             group = new SequencerGroup(
                     seed,
                     Map.of(
+                            "chunk_copy_min_bytes", seed % 2 == 0 ? "1" : "8192",
                             "log_segment_bytes", Integer.toString(random.nextInt(256, 4000)),
                             "log_cache_bytes", Integer.toString(random.nextInt(4000)),
                             "slice_max_bytes", Integer.toString(random.nextInt(1, 4000))));

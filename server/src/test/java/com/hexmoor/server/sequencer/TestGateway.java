@@ -10,6 +10,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ final class TestGateway implements Node, SequencerClient.Listener {
 
     TestGateway(NodeRuntime runtime) {
         session = runtime.getRandom().nextLong() | 1;
-        client = new SequencerClient(runtime, session, this);
+        client = new SequencerClient(runtime, new PeerLinks(runtime), session, this);
     }
 
     /** Appends a chunk of transferCount distinct transfers on ledger. */

@@ -1,8 +1,11 @@
 package com.hexmoor.server.simulation;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.chunks.ChunkCache;
+import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -13,6 +16,14 @@ public record ScriptedNode(BiConsumer<Link, ByteReader> messageHandler, LongUnar
     /** Creates a node that has no timers. */
     public ScriptedNode(BiConsumer<Link, ByteReader> messageHandler) {
         this(messageHandler, nowNanos -> Long.MAX_VALUE);
+    }
+
+    /** Creates a node whose messageHandler receives compact messages restored, as a root relay does. */
+    public static ScriptedNode createAssembling(
+            NodeRuntime runtime, BiConsumer<Link, ByteReader> messageHandler, LongUnaryOperator work) {
+        var assembler = new MessageAssembler(runtime, new ChunkCache(runtime), messageHandler);
+        return new ScriptedNode(
+                assembler::onMessage, nowNanos -> Math.min(assembler.doWork(nowNanos), work.applyAsLong(nowNanos)));
     }
 
     @Override

@@ -32,7 +32,17 @@ class ArchitectureTest {
             .importPackages("com.hexmoor");
 
     private static final String[] NODE_LOGIC = Stream.of(
-                    "raft", "sequencer", "relay", "ledger", "graph", "gateway", "storage", "query", "wire", "runtime")
+                    "chunks",
+                    "raft",
+                    "sequencer",
+                    "relay",
+                    "ledger",
+                    "graph",
+                    "gateway",
+                    "storage",
+                    "query",
+                    "wire",
+                    "runtime")
             .map(name -> "com.hexmoor.server." + name + "..")
             .toArray(String[]::new);
 

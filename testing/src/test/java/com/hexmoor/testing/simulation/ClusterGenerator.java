@@ -63,11 +63,11 @@ final class ClusterGenerator {
         return cluster;
     }
 
-    /** Enables leaf relays, a leader that is busy at a low rate, or both. Returns the leaf relay count of a zone. */
+    /** Enables leaf relays, copies of small chunks, or both. Returns the leaf relay count of a zone. */
     private int drawScaleOutFeatures() {
         boolean hasLeaves = scaleOutRandom.drawChance(0.75);
         if (!hasLeaves || scaleOutRandom.drawChance(0.5)) {
-            settings.put("leader_busy_bytes_per_second", Long.toString(scaleOutRandom.drawLogUniform(100, 100_000)));
+            settings.put("chunk_copy_min_bytes", Long.toString(scaleOutRandom.drawLogUniform(1, 500)));
         }
         if (!hasLeaves) {
             return 0;

@@ -1,0 +1,23 @@
+package com.hexmoor.server.chunks;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.wire.Batch;
+import java.util.zip.CRC32C;
+
+/** Names the records of a chunk. Because of the checksum, a damaged copy counts as a missing one. */
+record ChunkId(long session, long sequenceNumber, int checksum) {
+    static ChunkId computeFrom(Batch.Chunk chunk) {
+        var checksum = new CRC32C();
+        checksum.update(chunk.bytes(), chunk.offset(), chunk.length());
+        return new ChunkId(chunk.session(), chunk.sequenceNumber(), (int) checksum.getValue());
+    }
+
+    static ChunkId decode(ByteReader in) {
+        return new ChunkId(in.readLong(), in.readVarint(), in.readInt());
+    }
+
+    void encode(ByteWriter out) {
+        out.writeLong(session).writeVarint(sequenceNumber).writeInt(checksum);
+    }
+}

@@ -1,0 +1,161 @@
+package com.hexmoor.server.chunks;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Restores compact messages, so that a node receives a prefix of each link's original messages, in order. A chunk that
+ * does not arrive from its gateway is fetched from the message's sender; if that fails too, the link is closed.
+ */
+public final class MessageAssembler {
+    private static final long FETCH_DELAY_NANOS = 5_000_000;
+
+    /** Bounds the queue of a link whose sender's replies are delayed. */
+    private static final int MAX_QUEUED_MESSAGES = 4096;
+
+    private final NodeRuntime runtime;
+    private final ChunkCache cache;
+    private final BiConsumer<Link, ByteReader> receiver;
+
+    /** A sequencer passes chunks on. A relay drops each at its first use, so that the collector need not copy it. */
+    private final boolean retainsUsedChunks;
+
+    /** The messages of each link from its first incomplete one on. */
+    private final Map<Link, ArrayDeque<PartialMessage>> queues = new LinkedHashMap<>();
+
+    private final ByteWriter out = new ByteWriter();
+    private long fetchedCount;
+
+    public MessageAssembler(NodeRuntime runtime, ChunkCache cache, BiConsumer<Link, ByteReader> receiver) {
+        this.runtime = runtime;
+        this.cache = cache;
+        this.receiver = receiver;
+        retainsUsedChunks = runtime.getSelf().role() == Role.SEQUENCER;
+        runtime.registerMetric(
+                "hexmoor_chunk_fetches_total",
+                "Chunks that did not arrive from their gateway in time.",
+                () -> fetchedCount);
+    }
+
+    /** Handles any message of the node, from its type on. */
+    public void onMessage(Link link, ByteReader message) {
+        switch (message.getArray()[message.getOffset()]) {
+            case MessageType.CHUNK_COPY -> onCopy(ChunkCopy.decode(skipType(message)));
+            case MessageType.CHUNK_UNAVAILABLE -> onUnavailable(link, ChunkId.decode(skipType(message)));
+            case MessageType.COMPACT -> onCompact(link, skipType(message));
+            default -> {
+                if (queues.isEmpty() || !queues.containsKey(link)) {
+                    receiver.accept(link, message);
+                } else {
+                    addMessage(link, PartialMessage.wrapComplete(message, runtime.getNanoTime()));
+                }
+            }
+        }
+    }
+
+    public void onClosed(Link link) {
+        queues.remove(link);
+    }
+
+    /** Fetches overdue chunks, and returns the time at which to call again at the latest. */
+    public long doWork(long nowNanos) {
+        long deadlineNanos = Long.MAX_VALUE;
+        for (var queue : queues.entrySet()) {
+            out.clear().writeByte(MessageType.FETCH_CHUNKS);
+            for (PartialMessage message : queue.getValue()) {
+                long dueNanos = message.receivedNanos + FETCH_DELAY_NANOS;
+                if (nowNanos < dueNanos) {
+                    deadlineNanos = Math.min(deadlineNanos, dueNanos);
+                    break;
+                }
+                if (!message.isFetching) {
+                    message.isFetching = true;
+                    List<ChunkId> ids = message.findMissingIds();
+                    ids.forEach(id -> id.encode(out));
+                    fetchedCount += ids.size();
+                }
+            }
+            if (out.getLength() > 1) {
+                queue.getKey().send(out);
+            }
+        }
+        return deadlineNanos;
+    }
+
+    private void onCopy(ChunkCopy copy) {
+        ChunkId id = ChunkId.computeFrom(copy.chunk());
+        boolean isUsed = false;
+        for (ArrayDeque<PartialMessage> queue : queues.values()) {
+            for (PartialMessage message : queue) {
+                if (message.isMissing(id)) {
+                    message.addChunk(id, copy.chunk());
+                    isUsed = true;
+                }
+            }
+        }
+        if (retainsUsedChunks || !isUsed) {
+            cache.addCopy(id, copy);
+        }
+        if (isUsed) {
+            List.copyOf(queues.keySet()).forEach(this::deliverCompleteMessages);
+        }
+    }
+
+    private void onUnavailable(Link link, ChunkId id) {
+        ArrayDeque<PartialMessage> queue = queues.get(link);
+        if (queue != null && queue.stream().anyMatch(message -> message.isMissing(id))) {
+            closeLink(link);
+        }
+    }
+
+    private void onCompact(Link link, ByteReader in) {
+        PartialMessage message = PartialMessage.decodeCompact(in, runtime.getNanoTime());
+        for (ChunkId id : message.findMissingIds()) {
+            ChunkCache.Entry entry = retainsUsedChunks ? cache.findEntry(id) : cache.removeEntry(id);
+            if (entry != null) {
+                message.addChunk(id, entry.copy().chunk());
+            }
+        }
+        addMessage(link, message);
+    }
+
+    private void addMessage(Link link, PartialMessage message) {
+        ArrayDeque<PartialMessage> queue = queues.computeIfAbsent(link, _ -> new ArrayDeque<>());
+        queue.add(message);
+        if (queue.size() > MAX_QUEUED_MESSAGES) {
+            closeLink(link);
+        } else {
+            deliverCompleteMessages(link);
+        }
+    }
+
+    private void deliverCompleteMessages(Link link) {
+        ArrayDeque<PartialMessage> queue = queues.get(link);
+        while (queue != null && !queue.isEmpty() && queue.getFirst().isComplete() && link.isOpen()) {
+            receiver.accept(link, queue.removeFirst().assemble());
+        }
+        if (queue != null && (queue.isEmpty() || !link.isOpen())) {
+            queues.remove(link);
+        }
+    }
+
+    private void closeLink(Link link) {
+        runtime.log(System.Logger.Level.WARNING, "chunk_unavailable", "peer", link.getPeer());
+        queues.remove(link);
+        link.close();
+    }
+
+    private static ByteReader skipType(ByteReader message) {
+        message.readByte();
+        return message;
+    }
+}

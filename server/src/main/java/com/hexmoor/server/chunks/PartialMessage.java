@@ -1,0 +1,81 @@
+package com.hexmoor.server.chunks;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.wire.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A received message, and the chunks found so far of those that its sender omitted. */
+final class PartialMessage {
+    final long receivedNanos;
+    boolean isFetching;
+
+    /** One more than ids; the records of a chunk belong between two literals. */
+    private final List<ByteReader> literals = new ArrayList<>();
+
+    private final List<ChunkId> ids = new ArrayList<>();
+    private final Map<ChunkId, Batch.Chunk> chunks = new HashMap<>();
+
+    private PartialMessage(ByteReader firstLiteral, long receivedNanos) {
+        this.receivedNanos = receivedNanos;
+        literals.add(firstLiteral);
+    }
+
+    /** Wraps a message from which nothing was omitted. */
+    static PartialMessage wrapComplete(ByteReader message, long nowNanos) {
+        return new PartialMessage(message, nowNanos);
+    }
+
+    /** Decodes a COMPACT message after its type. */
+    static PartialMessage decodeCompact(ByteReader in, long nowNanos) {
+        var message = new PartialMessage(in.readSection(), nowNanos);
+        while (in.hasRemaining()) {
+            message.ids.add(ChunkId.decode(in));
+            message.literals.add(in.readSection());
+        }
+        return message;
+    }
+
+    List<ChunkId> findMissingIds() {
+        return ids.stream().filter(id -> !chunks.containsKey(id)).toList();
+    }
+
+    boolean isMissing(ChunkId id) {
+        return ids.contains(id) && !chunks.containsKey(id);
+    }
+
+    boolean isComplete() {
+        return chunks.keySet().containsAll(ids);
+    }
+
+    void addChunk(ChunkId id, Batch.Chunk chunk) {
+        chunks.put(id, chunk);
+    }
+
+    /** Returns the message as it was before its sender compacted it. */
+    ByteReader assemble() {
+        if (ids.isEmpty()) {
+            return literals.getFirst();
+        }
+        var out = new ByteWriter(
+                literals.stream().mapToInt(ByteReader::getRemaining).sum()
+                        + ids.stream().mapToInt(id -> getChunk(id).length()).sum());
+        for (int index = 0; index < literals.size(); index++) {
+            ByteReader literal = literals.get(index);
+            out.writeBytes(literal.getArray(), literal.getOffset(), literal.getRemaining());
+            if (index < ids.size()) {
+                Batch.Chunk chunk = getChunk(ids.get(index));
+                out.writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
+            }
+        }
+        return new ByteReader().wrap(out.getArray(), 0, out.getLength());
+    }
+
+    private Batch.Chunk getChunk(ChunkId id) {
+        return Objects.requireNonNull(chunks.get(id));
+    }
+}
