@@ -63,7 +63,8 @@ final class JvmOptions {
             return List.of(
                     "-XX:+UseZGC",
                     "-Xms" + workingMebibytes + "m",
-                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 1024) + "m",
+                    // A collection starts near this size, and allocates beyond it while it runs.
+                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m",
                     isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
         }
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
