@@ -7,60 +7,44 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
-import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Correlation, retries and deadlines of a client's calls. It does no I/O, and one thread calls all its mutators. */
+/**
+ * Handles a connection's events: it decides when to send or retry the {@link PendingCalls}, and when to leave a gateway.
+ * It does no I/O, and one thread calls all its mutators.
+ */
 final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handler {
     /** How long a gateway that answers pings may complete nothing while operations wait. Scans may take longer. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Enough for the read of one balance. */
-    private static final int REQUEST_FRAME_BYTES = 48;
-
-    private static final Refusal NO_ANSWER = new Refusal(ResultCode.TIMEOUT, "no answer before the deadline");
     private static final Refusal HELD = new Refusal(
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
     private static final Refusal CLOSED = new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "the client is closed");
 
     private final GatewayConnector connector;
-    private final MemoryBudget budget;
+    private final PendingCalls calls;
     private final LongSupplier clock;
     private final boolean retryRefusals;
     private final RetrySchedule connectSchedule;
     private final RetryRounds rounds = new RetryRounds();
 
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
-    /** In submission order, which is the order of resending. */
-    private final Map<Long, PendingBatch> batches = new LinkedHashMap<>();
-
-    private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
 
     private volatile LedgerCodes ledgers = new LedgerCodes(List.of());
     private volatile long highestPosition;
-    private long lastId;
     private long nowNanos;
     private long connectedNanos;
     private long progressNanos;
-    private long completedBytes;
-    private Refusal latestRefusal = NO_ANSWER;
-
-    // Results arrive in runs of one batch, so most need no map lookup.
-    private long cachedBatchId;
-    private @Nullable PendingBatch cachedBatch;
-
+    private Refusal latestRefusal = PendingCalls.NO_ANSWER;
     private boolean isSequencerUnreachable;
 
     ClientSession(
@@ -70,7 +54,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             int firstGateway,
             MemoryBudget budget,
             LongSupplier clock) {
-        this.budget = budget;
+        calls = new PendingCalls(budget);
         this.clock = clock;
         retryRefusals = options.retryRefusals();
         connectSchedule = new RetrySchedule(clock.getAsLong(), options.timeout().toNanos());
@@ -91,28 +75,28 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     /** Returns true while {@link #onTick} must be called. */
     boolean hasPendingCalls() {
-        return !batches.isEmpty() || !requests.isEmpty() || !firstConnection.isDone();
+        return !calls.isEmpty() || !firstConnection.isDone();
     }
 
     void addBatch(PendingBatch batch) {
         nowNanos = clock.getAsLong();
-        if (batches.isEmpty()) {
+        if (!calls.hasBatches()) {
             progressNanos = nowNanos;
             // Fences can outlive the operations that they were for.
             startRound(true);
             rounds.resetBackoff();
         }
-        batches.put(++lastId, batch);
+        long id = calls.addBatch(batch);
         if (connector.isConnected() && !rounds.isAwaitingGateway()) {
-            batch.sendUnsent(lastId, nowNanos, connector::send);
+            batch.sendUnsent(id, nowNanos, connector::send);
         }
     }
 
     void addRequest(PendingRequest request) {
         nowNanos = clock.getAsLong();
-        requests.put(++lastId, request);
+        long id = calls.addRequest(request);
         if (connector.isConnected()) {
-            sendRequest(lastId, request);
+            request.sendAttempt(id, nowNanos, connector::send);
         }
     }
 
@@ -122,17 +106,13 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             connector.connectIfDue();
             connector.flush();
         }
-        if (completedBytes > 0) {
-            budget.releaseBytes(completedBytes);
-            completedBytes = 0;
-        }
+        calls.releaseCompletedBytes();
     }
 
     void onTick() {
         nowNanos = clock.getAsLong();
         expireCalls();
         if (hasPendingCalls()) {
-
             disconnectIfStalled();
             connector.onTick();
             startRound(false);
@@ -165,16 +145,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     @Override
     public void onDisconnected() {
         rounds.finishRound();
-        batches.values().forEach(PendingBatch::abandonAttempt);
-        for (var entry : List.copyOf(requests.entrySet())) {
-            PendingRequest request = entry.getValue();
-            if (request.isInFlight && !request.isIdempotent()) {
-                failRequest(
-                        entry.getKey(),
-                        new Refusal(ResultCode.TIMEOUT, "the connection was lost; the command may have taken effect"));
-            }
-            request.isInFlight = false;
-        }
+        calls.abandonAttempts();
         flush();
     }
 
@@ -205,7 +176,8 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     @Override
     public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
-        PendingBatch batch = findBatch(operationNumber);
+        long batchId = operationNumber >>> PendingBatch.INDEX_BITS;
+        PendingBatch batch = calls.findBatch(batchId);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         if (batch != null && index >= 0) {
             recordProgress(position);
@@ -214,18 +186,19 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
                 rounds.resetBackoff();
             }
             batch.completeWithOutcome(index, outcome, position, timeMillis);
-            settleBatch(cachedBatchId, batch);
+            calls.settleBatch(batchId, batch);
         }
     }
 
     @Override
     public void onError(long operationNumber, ErrorCode code, String message) {
-        PendingBatch batch = findBatch(operationNumber);
+        long batchId = operationNumber >>> PendingBatch.INDEX_BITS;
+        PendingBatch batch = calls.findBatch(batchId);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         boolean isRetried = false;
         if (batch != null && index >= 0) {
             isRetried = batch.handleRefusal(index, recordRefusal(code, message), retryRefusals, nowNanos);
-            settleBatch(cachedBatchId, batch);
+            calls.settleBatch(batchId, batch);
         }
         // The gateway has set a fence even if this operation is not retried.
         if (isRetried || (retryRefusals && code.isRetryable() && code != ErrorCode.TIMEOUT)) {
@@ -234,7 +207,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     }
 
     private void handleReply(ReplyFrame frame) {
-        PendingRequest request = requests.get(frame.requestId());
+        PendingRequest request = calls.findRequest(frame.requestId());
         if (request == null) {
             return;
         }
@@ -245,11 +218,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             boolean canRetry =
                     retryRefusals && request.isIdempotent() && refusal.code().isRetryable();
             if (!canRetry || !request.schedule.scheduleRetry(nowNanos)) {
-                failRequest(frame.requestId(), refusal);
+                calls.failRequest(frame.requestId(), refusal);
             }
         } else {
             recordProgress(ReplyMapper.getPosition(frame.reply()));
-            removeRequest(frame.requestId()).complete(frame.reply());
+            calls.completeRequest(frame.requestId(), frame.reply());
         }
     }
 
@@ -282,7 +255,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
         if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
             connector.disconnect("it reaches no sequencer");
-        } else if (!batches.isEmpty() && nowNanos - progressNanos >= STALL_NANOS) {
+        } else if (calls.hasBatches() && nowNanos - progressNanos >= STALL_NANOS) {
             connector.disconnect("it completes no operation");
         }
     }
@@ -295,25 +268,14 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private void sendWaitingOperations() {
         if (connector.isConnected()) {
-            batches.forEach((id, batch) -> batch.sendUnsent(id, nowNanos, connector::send));
+            calls.sendWaitingOperations(nowNanos, connector::send);
         }
     }
 
     private void sendWaitingRequests() {
         if (connector.isConnected()) {
-            requests.forEach((id, request) -> {
-                if (!request.isInFlight && request.schedule.isDue(nowNanos)) {
-                    sendRequest(id, request);
-                }
-            });
+            calls.sendWaitingRequests(nowNanos, connector::send);
         }
-    }
-
-    private void sendRequest(long id, PendingRequest request) {
-        ByteWriter frame = new ByteWriter(REQUEST_FRAME_BYTES);
-        new RequestFrame(id, request.schedule.getRemainingMillis(nowNanos), request.request).encode(frame);
-        request.isInFlight = true;
-        connector.send(frame);
     }
 
     private void expireCalls() {
@@ -321,61 +283,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (!firstConnection.isDone() && connectSchedule.isExpired(nowNanos, false)) {
             failAll(unsentReason);
         }
-        for (var entry : List.copyOf(batches.entrySet())) {
-            PendingBatch batch = entry.getValue();
-            if (batch.schedule.isExpired(nowNanos, batch.hasInFlight())) {
-                batch.failRemaining(batch.hasInFlight() ? NO_ANSWER : unsentReason);
-                settleBatch(entry.getKey(), batch);
-            } else {
-                batch.compact();
-            }
-        }
-        for (var entry : List.copyOf(requests.entrySet())) {
-            PendingRequest request = entry.getValue();
-            if (request.schedule.isExpired(nowNanos, request.isInFlight)) {
-                Refusal fallback = request.isInFlight ? NO_ANSWER : unsentReason;
-                failRequest(entry.getKey(), request.latestRefusal == null ? fallback : request.latestRefusal);
-            }
-        }
+        calls.expireCalls(nowNanos, unsentReason);
     }
 
     private void failAll(Refusal reason) {
-        for (var entry : List.copyOf(batches.entrySet())) {
-            entry.getValue().failRemaining(reason);
-            settleBatch(entry.getKey(), entry.getValue());
-        }
-        List.copyOf(requests.keySet()).forEach(id -> failRequest(id, reason));
+        calls.failAll(reason);
         firstConnection.completeExceptionally(reason.createException());
-    }
-
-    private @Nullable PendingBatch findBatch(long operationNumber) {
-        long batchId = operationNumber >>> PendingBatch.INDEX_BITS;
-        if (batchId != cachedBatchId) {
-            cachedBatchId = batchId;
-            cachedBatch = batches.get(batchId);
-        }
-        return cachedBatch;
-    }
-
-    private void settleBatch(long id, PendingBatch batch) {
-        completedBytes += batch.takeCompletedBytes();
-        if (batch.isDone()) {
-            batches.remove(id);
-            cachedBatchId = 0;
-            cachedBatch = null;
-        }
-    }
-
-    private void failRequest(long id, Refusal reason) {
-        removeRequest(id).completeExceptionally(reason.createException());
-    }
-
-    private CompletableFuture<Reply> removeRequest(long id) {
-        PendingRequest request = requests.remove(id);
-        if (request == null) {
-            throw new IllegalStateException("request id=" + id + " is not pending");
-        }
-        completedBytes += PendingRequest.getBudgetedBytes(request.request);
-        return request.future;
     }
 }

@@ -1,15 +1,21 @@
 package com.hexmoor.client;
 
 import com.hexmoor.client.PendingBatch.Refusal;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.RequestFrame;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a token command that awaits its reply. */
 final class PendingRequest {
     private static final int OVERHEAD_BYTES = 512;
     private static final int ACCOUNT_KEY_BYTES = 64;
+
+    /** Enough for the read of one balance. */
+    private static final int FRAME_BYTES = 48;
 
     final Request request;
     final RetrySchedule schedule;
@@ -28,6 +34,13 @@ final class PendingRequest {
         int keyCount =
                 request instanceof Request.ReadBalances read ? read.accounts().size() : 0;
         return OVERHEAD_BYTES + (long) ACCOUNT_KEY_BYTES * keyCount;
+    }
+
+    void sendAttempt(long id, long nowNanos, Consumer<ByteWriter> send) {
+        var frame = new ByteWriter(FRAME_BYTES);
+        new RequestFrame(id, schedule.getRemainingMillis(nowNanos), request).encode(frame);
+        isInFlight = true;
+        send.accept(frame);
     }
 
     /** Returns false if a second attempt could create a second token, or misreport a revocation. */
