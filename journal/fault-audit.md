@@ -80,6 +80,36 @@ The reading also found three limits. A forward clock jump on a leader held batch
 | Old history was never verified | A scrub at 4 MiB/s a node. It also checks outcomes, which are outside the checksum. | A stored cursor, which needs a new file; a random first segment covers the history across restarts |
 | Account hashes were comparable only with nothing undecided | A replica splits its input before the first operation of each hash range, takes the tables' hash, and corrects the terms of the queued accounts through balance reads. An operation costs one comparison. | Summing weight times amount for each range, which costs a multiplication and a lookup for each leg |
 
+## Reading chunk replication
+
+Read at `d3312d9`: the package `chunks`, and its uses in the sequencer, Raft, the relay and the gateway. No path gives a
+wrong answer, loses an entry or reorders a link. A sequence number is reused only for a chunk that was never sent or copied.
+Jazzer ran 651,563 inputs through `ChunkFuzzTest` with no failure.
+
+Two scenarios caused needless elections in the simulator. In both, one gateway reaches the leader and neither follower.
+
+| Scenario | Cause | Seeds with an election | Without copies | With the correction |
+|---|---|---|---|---|
+| The followers' fetches take 250 ms | Heartbeats wait behind the incomplete message | 10 of 10 | 0 | 0, when a queued message restarts the election timer |
+| 92 MB/s through the leader's cache of 1 MiB | Both followers close the link after `CHUNK_UNAVAILABLE`, and a closed link starts an election | 5 of 5 | 0 | 0, when the assembler's own close starts none |
+
+Fourteen bugs were planted, one at a time. The simulation is `bin/simulate 0 --count 200 --set chunk_copy_min_bytes=1`.
+
+| Planted bug | `ChunkReplicationTest` | Failed seeds | Tests added |
+|---|---|---|---|
+| No ordering queue | Missed | 0 | Caught |
+| No checksum | Caught | 0 | Caught |
+| No fetch | Caught | 12 | Caught |
+| `CHUNK_UNAVAILABLE` ignored | Caught | 1 | Caught |
+| A fetch repeated in every turn | Caught | Not run | Caught |
+| Nine others: limits, deadlines, recipients and closed links | Missed | Not run | Caught |
+
+We expected the simulation to catch the missing queue. Raft rejects an append that overtakes another, and a relay
+resubscribes after a gap, which probably hides it.
+
+`Plan`, `PlanChecks`, `AccountTable` and `IdFilter` were read at the same commit for overflow, races between workers, splits
+during a snapshot and false negatives. None showed a wrong result.
+
 ## The order of retries
 
 The audit checked the order only of connections that never resend. The Java client also keeps it across retried refusals.
