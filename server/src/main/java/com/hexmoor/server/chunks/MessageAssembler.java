@@ -7,9 +7,11 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -32,6 +34,7 @@ public final class MessageAssembler {
     /** The messages of each link from its first incomplete one on. */
     private final Map<Link, ArrayDeque<PartialMessage>> queues = new LinkedHashMap<>();
 
+    private final Set<Link> closedLinks = new HashSet<>();
     private final ByteWriter out = new ByteWriter();
     private long fetchedCount;
 
@@ -62,8 +65,15 @@ public final class MessageAssembler {
         }
     }
 
-    public void onClosed(Link link) {
+    /** Returns whether the messages of link are queued behind an incomplete one. */
+    public boolean isWaiting(Link link) {
+        return queues.containsKey(link);
+    }
+
+    /** Returns whether this class closed link, in which case its peer has not failed. */
+    public boolean onClosed(Link link) {
         queues.remove(link);
+        return closedLinks.remove(link);
     }
 
     /** Fetches overdue chunks, and returns the time at which to call again at the latest. */
@@ -151,6 +161,7 @@ public final class MessageAssembler {
     private void closeLink(Link link) {
         runtime.log(System.Logger.Level.WARNING, "chunk_unavailable", "peer", link.getPeer());
         queues.remove(link);
+        closedLinks.add(link);
         link.close();
     }
 

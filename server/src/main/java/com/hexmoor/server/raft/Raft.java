@@ -166,6 +166,13 @@ public final class Raft {
         }
     }
 
+    /** Reports a message that cannot be handled yet. It shows only that its sender is running. */
+    public void onMessageQueued(Link link) {
+        if (follower != null && link.equals(follower.getLeaderLink())) {
+            election.postpone();
+        }
+    }
+
     public void onClosed(Link link) {
         if (follower != null && link.equals(follower.getLeaderLink())) {
             election.expedite();

@@ -61,6 +61,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        if (assembler.isWaiting(link)) {
+            raft.onMessageQueued(link);
+        }
         assembler.onMessage(link, message);
     }
 
@@ -87,8 +90,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public void onClosed(Link link) {
-        assembler.onClosed(link);
-        raft.onClosed(link);
+        if (!assembler.onClosed(link)) {
+            raft.onClosed(link);
+        }
         gateways.onClosed(link);
         batchFeed.onClosed(link);
     }
