@@ -29,11 +29,16 @@ public final class ChunkCache {
     }
 
     void addCopy(ChunkId id, ChunkCopy copy) {
-        long nowNanos = runtime.getNanoTime();
         removeEntry(id);
-        entries.put(id, new Entry(copy, nowNanos));
+        entries.put(id, new Entry(copy, runtime.getNanoTime()));
         byteCount += copy.chunk().length() + ENTRY_OVERHEAD_BYTES;
-        while (byteCount > maxBytes || nowNanos - entries.firstEntry().getValue().receivedNanos > RETENTION_NANOS) {
+        evictEntries(runtime.getNanoTime());
+    }
+
+    void evictEntries(long nowNanos) {
+        while (!entries.isEmpty()
+                && (byteCount > maxBytes
+                        || nowNanos - entries.firstEntry().getValue().receivedNanos > RETENTION_NANOS)) {
             removeEntry(entries.firstEntry().getKey());
         }
     }

@@ -24,6 +24,8 @@ public final class MessageAssembler {
     /** Bounds the queue of a link whose sender's replies are delayed. */
     private static final int MAX_QUEUED_MESSAGES = 4096;
 
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+
     private final NodeRuntime runtime;
     private final ChunkCache cache;
     private final BiConsumer<Link, ByteReader> receiver;
@@ -78,6 +80,7 @@ public final class MessageAssembler {
 
     /** Fetches overdue chunks, and returns the time at which to call again at the latest. */
     public long doWork(long nowNanos) {
+        cache.evictEntries(nowNanos);
         long deadlineNanos = Long.MAX_VALUE;
         for (var queue : queues.entrySet()) {
             out.clear().writeByte(MessageType.FETCH_CHUNKS);
@@ -141,7 +144,8 @@ public final class MessageAssembler {
     private void addMessage(Link link, PartialMessage message) {
         ArrayDeque<PartialMessage> queue = queues.computeIfAbsent(link, _ -> new ArrayDeque<>());
         queue.add(message);
-        if (queue.size() > MAX_QUEUED_MESSAGES) {
+        if (queue.size() > MAX_QUEUED_MESSAGES
+                || queue.stream().mapToLong(PartialMessage::getByteCount).sum() > MAX_QUEUED_BYTES) {
             closeLink(link);
         } else {
             deliverCompleteMessages(link);

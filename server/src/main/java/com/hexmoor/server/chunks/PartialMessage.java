@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.wire.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,11 @@ final class PartialMessage {
     private final List<ChunkId> ids = new ArrayList<>();
     private final Map<ChunkId, Batch.Chunk> chunks = new HashMap<>();
 
+    private long byteCount;
+
     private PartialMessage(ByteReader firstLiteral, long receivedNanos) {
         this.receivedNanos = receivedNanos;
-        literals.add(firstLiteral);
+        addLiteral(firstLiteral);
     }
 
     /** Wraps a message from which nothing was omitted. */
@@ -35,7 +38,7 @@ final class PartialMessage {
         var message = new PartialMessage(in.readSection(), nowNanos);
         while (in.hasRemaining()) {
             message.ids.add(ChunkId.decode(in));
-            message.literals.add(in.readSection());
+            message.addLiteral(in.readSection());
         }
         return message;
     }
@@ -53,7 +56,14 @@ final class PartialMessage {
     }
 
     void addChunk(ChunkId id, Batch.Chunk chunk) {
-        chunks.put(id, chunk);
+        if (chunks.put(id, chunk) == null) {
+            byteCount += (long) chunk.length() * Collections.frequency(ids, id);
+        }
+    }
+
+    /** Returns the size of the parts that are present. */
+    long getByteCount() {
+        return byteCount;
     }
 
     /** Returns the message as it was before its sender compacted it. */
@@ -61,9 +71,7 @@ final class PartialMessage {
         if (ids.isEmpty()) {
             return literals.getFirst();
         }
-        var out = new ByteWriter(
-                literals.stream().mapToInt(ByteReader::getRemaining).sum()
-                        + ids.stream().mapToInt(id -> getChunk(id).length()).sum());
+        var out = new ByteWriter(Math.toIntExact(byteCount));
         for (int index = 0; index < literals.size(); index++) {
             ByteReader literal = literals.get(index);
             out.writeBytes(literal.getArray(), literal.getOffset(), literal.getRemaining());
@@ -73,6 +81,11 @@ final class PartialMessage {
             }
         }
         return new ByteReader().wrap(out.getArray(), 0, out.getLength());
+    }
+
+    private void addLiteral(ByteReader literal) {
+        literals.add(literal);
+        byteCount += literal.getRemaining();
     }
 
     private Batch.Chunk getChunk(ChunkId id) {

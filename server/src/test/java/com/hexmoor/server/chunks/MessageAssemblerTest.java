@@ -150,6 +150,19 @@ class MessageAssemblerTest {
         assertThat(channel.deliveredMessages).isEmpty();
     }
 
+    @Test
+    void aQueueOverItsByteLimitClosesTheLink() {
+        channel.sendBatch(copy);
+        channel.deliverSenderMessages();
+        var large = new byte[33 << 20];
+        channel.assembler.onMessage(channel.toSender, new ByteReader(large));
+        assertThat(channel.toSender.isOpen()).isTrue();
+
+        channel.assembler.onMessage(channel.toSender, new ByteReader(large));
+
+        assertThat(channel.toSender.isOpen()).isFalse();
+    }
+
     /** The cache drops old chunks when it gets a new one. */
     private void expireSenderCache() {
         channel.harness.runFor(2 * SECOND);
