@@ -124,6 +124,54 @@ above. The ratio is taken within each run.
 | 10,000 transfers, ms | 1.84 (1.79-2.02) to 1.08 (1.05-1.11) | 1.39 (1.31-1.58) to 0.87 (0.83-0.88) | 2.02 (2.01-2.15) to 2.46 (2.44-2.49) |
 | Cost of a leg at 100,000 over that at 1,000 | 1.99 (1.78-2.34) to 1.17 (0.96-1.26) | 1.07 (1.04-1.32) to 1.02 (0.99-1.05) | 1.12 (1.03-1.14) to 1.12 (1.05-1.49) |
 
+## Third change: chains in one pass
+
+### Roofline
+
+The virtual machines have no performance counters, so the compiled code was single-stepped and its instructions counted.
+A transfer on a funded pair takes 1,080 instructions, the benchmark's own
+included, at 0.08 ns each. One millisecond thus allows about 1,200. A transfer on the nearly empty pair took about 2,300
+after the first two attempts below, in batches of 128, and takes 1,590 after the third, with 1,024 transfers queued. About
+200 of those are the benchmark's.
+
+### Attempts
+
+Figures are ns per transfer for batches of 10,000, on a busy machine. All variants of a row ran in one process, in class
+loaders of their own, and alternated every ten batches. Rows are comparable only within themselves.
+
+| Change | Nearly empty pair | Spread |
+|---|---|---|
+| A decision settles its own checks if they are at their cursors, and its entries in blocked queues are resolved at once. Before, each link of a chain cost a whole pass over all pools. | 382 to 297 | No change |
+| The id allocator reserves a word of its bitmap at a time | 297 to 290 | 131 to 126 |
+| Entries link by reference, in a circular list through a sentinel. Replicas and relays run the serial collector, whose barrier is four instructions; an id cost seven to follow. | 156 to 126 | No change |
+| The log is one array; an operation with a decision writes half of its record; cheaper margins | 123 to 116 | Within the noise |
+| A free list of entries instead of the bitmap | Nothing; removed | |
+| Emptied records are collected without a branch and released in a second loop | Nothing; removed | 69 to 74 |
+| Half as many buckets, and arrays held in locals; a ring of 1.125 times the ids in use | Nothing; removed | Nothing |
+
+Rejected on paper: leaving unsettled legs in the log, whose order implies each account's queue, and making entries only when
+something arrives out of order. It would take about 900 instructions in the benchmark. A replica publishes a chain for every
+unsettled check and receives outcomes out of order, so it would make the entries anyway.
+
+### Results
+
+`bin/benchmark GraphBenchmark`, commits `37c7a68` and `1f9c33a` alternately, four runs each on eight pinned cores of an
+idle AMD EPYC virtual machine. Figures are ms for 10,000 transfers, from the benchmark's second pass at that size.
+
+| | Spread over accounts | One funded pair | One nearly empty pair |
+|---|---|---|---|
+| Before | 1.06, 1.02, 1.06, 1.09 | 0.82, 0.85, 0.86, 0.87 | 3.37, 2.48, 2.46, 2.54 |
+| After | 1.50, 0.97, 1.01, 1.02 | 1.14, 0.78, 0.82, 0.82 | 1.55, 1.58, 1.58, 1.57 |
+| After: cost of a leg at 100,000 over that at 1,000 | 1.0-1.6 | 0.7-1.1 | 0.7-1.1 |
+
+**The nearly empty pair still misses 1 ms, and the spread case is at it.** Instructions bind, and their profile is flat: the
+two entries take 500 to append, and 490 to settle and resolve with their decision; evaluation with the decision's creation
+takes 380, and the lookups with the remote read 200.
+
+The first pass, which runs the spread case before the compiler has seen an unsettled check, took 0.80 to 1.28 ms. The likely
+cause of the difference is that the queue's paths are later inlined into the sums' methods, which are then too large to be inlined
+themselves. A test with compiler directives was too noisy to tell.
+
 ## Wrong guesses
 
 - The layout was expected to speed up every case. It helps only where the graph leaves the cache. In cache, the profile

@@ -143,6 +143,60 @@ alone.
 - Long rounds were expected to be best. A barrier between polling threads costs about 1 us, and a short round finds its
   accounts still in the cache and the TLB when it applies them.
 
+## A pipeline of rounds
+
+### Problem
+
+Timers on the node thread, in the best 2 million transfers of a run on a busy machine, gave 256 ns an operation with four
+workers: parsing 20, decoding 55, ids and proofs 86, applying 30, logging the FX transfers 18, the relay's results 19,
+resolving 14, and 14 for the rest. Each of a round's three passes waited for its slowest shard, and the market makers' accounts
+give one shard up to 1.7 times the work of another.
+
+### Design
+
+A step runs four stages at once, on four consecutive rounds: decoding; ids and proofs; applying and encoding results; and
+adding the remaining operations to the graph. A slice of 4,000 has 6 barriers instead of 12. Each worker has up to five tasks
+in a step, and takes over the short tasks of a slower one.
+
+The last stage runs beside tasks that change queues, so it defers its own changes to them until the next drain. A drain
+needs the decision of every entry, and so waits for the end of the slice. The exceptions are a round with more than 1/16
+unproven operations, whose undecided amounts would loosen later proofs; a round with an open or an update; and a replay.
+
+Two smaller changes were measured with it. The parser branches on a varint's first byte, because each item's offset depends on the
+previous length: 15-20 ns an operation became 8-11. The workers are woken before the slice is parsed; that was not timed alone.
+
+Plans of 128 operations instead of 256 gave 4.58, 3.72 and 3.78 million/s against 4.64, 4.30 and 3.99.
+
+### Results
+
+`bin/benchmark ReplicaBenchmark DIRECTORY WORKERS WORKLOAD 40 30000000 4000 12 adaptive_workers=off`, on tmpfs and eight pinned
+cores of an idle AMD EPYC virtual machine, the commits alternately. Figures are millions of transfers/s. All runs of a workload
+have the same state hash. `1f9c33a` includes the [graph's third change](graph-layout.md), and was built with a guard in `CatchUp`
+for a configuration without sequencers.
+
+| Workload | Commit | One worker | Four workers | Ratio of medians |
+|---|---|---|---|---|
+| `clearing` | `37c7a68` | 1.68, 2.20, 2.31, 2.18 | 3.37, 4.09, 3.84, 4.04 | 1.8 |
+| `clearing` | `1f9c33a` | 2.28, 2.05, 1.81, 2.22 | 4.79, 4.25, 4.64, 4.28 | 2.1 |
+| `tight-makers` | `37c7a68` | 1.58, 1.70, 1.71, 1.45 | 2.16, 2.28, 2.59, 2.23 | 1.4 |
+| `tight-makers` | `1f9c33a` | 1.68, 1.81, 1.70, 1.72 | 2.41, 2.33, 2.30, 2.32 | 1.4 |
+
+**Four workers still miss the ratio of 2.5.** In the best of three runs with timers, one worker took 438 ns an operation and four
+took 215, where the ratio needs 175:
+
+| Part | ns |
+|---|---|
+| The steps. Their tasks take 458 ns of CPU time, against 347 inline, and keep the workers about 88% busy. | 129 |
+| Resolving the legs of decided FX, on the workers | 8 |
+| Serial: the relay's results 18, parsing 8, the last round's decisions and the drain 6, the rest 8 | 40 |
+| The mean after warm-up, over the best 2 million transfers, to which the rows above belong | 13 |
+| Compilation. The first transfers deoptimize the code that opened the accounts, and four threads then share the profile counters. | 25 |
+
+After the first 2 million transfers, the three runs' ratios were 2.1 to 2.3.
+
+Not built: applying the results that follow a slice in the inbox during its first step, in which the last stage and the
+shards are idle. By the timers it would save about 16 ns.
+
 ## Where workers do not pay
 
 - Slices below one round, hence the default `parallel_threshold` of 1,024.
