@@ -69,6 +69,11 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     }
 
     public static void main(String[] arguments) throws IOException {
+        runBenchmark(arguments);
+    }
+
+    /** Returns the final state hash. */
+    static long runBenchmark(String... arguments) throws IOException {
         Map<String, String> settings = Arrays.stream(arguments)
                 .skip(7)
                 .map(argument -> argument.split("=", 2))
@@ -79,6 +84,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]));
         benchmark.openAccounts(population);
         benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000);
+        benchmark.replica.close();
+        return benchmark.replica.executor.getStateHash();
     }
 
     @Override

@@ -42,7 +42,10 @@ public final class BenchmarkRuntime implements NodeRuntime {
     private final WorkerPool workers;
 
     public BenchmarkRuntime(Path directory, int workerCount, Map<String, String> settings) throws IOException {
-        cluster = new ClusterConfig(new UUID(0, 1), List.of("USD"), List.of(self), "", new Settings(settings));
+        // A replica selects a sequencer to catch up from, though it never connects here.
+        var sequencer = new NodeConfig(1, "sequencer-0", Role.SEQUENCER, 0, "localhost", 0, 0, 0, List.of());
+        cluster =
+                new ClusterConfig(new UUID(0, 1), List.of("USD"), List.of(self, sequencer), "", new Settings(settings));
         disk = new DataDirectory(directory, new UUID(0, 1), "ledger-0", this::postFailure);
         workers = new ThreadedWorkerPool(workerCount);
     }
