@@ -9,8 +9,8 @@ trip, on 16 cores of a 32-core virtual machine whose other cores and disk ran ot
 | Experiment, `clearing` | p50, ms | p99, ms |
 |---|---|---|
 | The scenario as it was, 60 s | 28 | 83; 49 to 102 in every single second |
-| On tmpfs, warm, with the generator's heap as in `bin/hexmoor` | 25 | 38 |
-| The same on the disk | 25 | 81 |
+| On tmpfs, warm, with the generator's heap as in `bin/hexmoor` | 23 | 38 |
+| The same on the disk | 24 | 81 |
 
 A tail in every second rules out checkpoints and collections, which are rarer. A probe that overwrote 4 KiB and called
 `fdatasync` every 3 ms took 0.5 ms at the median, but 30 to 60 ms once a second, always at the same fraction of the second,
@@ -41,5 +41,5 @@ attribute that to heaps that were growing, and did not confirm it.
 
 | Error | Its own effect |
 |---|---|
-| The delay proxy's sockets used the system's BBR, which the nodes had [already dropped](cluster-latency.md). | FX p99 57 to 64 ms before, 35 to 46 ms after; p50 36 to 41 ms before, 24 to 26 ms after. These were two clusters, warmed up on different workloads. |
+| The delay proxy's sockets used the system's BBR, which the nodes had [already dropped](cluster-latency.md). | FX p99 57 to 64 ms before, 35 to 46 ms after; p50 33 to 38 ms before, 23 to 24 ms after. These were two clusters, warmed up on different workloads. |
 | The scenario started `bench` without the fixed, touched heap that `bin/hexmoor` gives it. | Not isolated. The generator grew to 2.9 GiB, and its send lag reached 34 ms, against 10 ms. |

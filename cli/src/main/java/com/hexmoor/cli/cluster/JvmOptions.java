@@ -77,6 +77,8 @@ final class JvmOptions {
                 // Otherwise a collection that copies into untouched pages takes 100 to 300 ms on a virtual machine.
                 isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
                 "-Xmn" + youngMebibytes + "m",
+                // Garbage fills whatever is committed, so the default of 40 lets a node grow to 1.7 times its data.
+                "-XX:MinHeapFreeRatio=15",
                 // A backlog must fit in a survivor space: promoting it touches new pages during the pause.
                 "-XX:SurvivorRatio=2");
     }

@@ -58,6 +58,10 @@ final class CapacityScenarios {
         printLine("%s", report.describeRun());
         context.checkAtLeast("useful throughput, % of capacity", 100 * report.getRate() / capacity, 80);
         context.checkAtMost("transfers that timed out", report.getValue("/unknown"), 0);
+        context.checkAtMost(
+                "transfers that the generator did not send",
+                report.json().at("/failures/not_sent").asDouble(),
+                0);
     }
 
     void compareSchedulingRules() throws IOException, InterruptedException {
@@ -94,6 +98,9 @@ final class CapacityScenarios {
 
     /** Doubles --rate until a short run fails, and then bisects. */
     private long estimateCapacity(Workload workload) throws IOException, InterruptedException {
+        // The first run at a high rate grows the heaps and compiles more code, which would fail a probe.
+        LoadReport closedLoop = context.runProbe(workload, "--rate max --duration " + PROBE_SECONDS);
+        System.err.println("warm-up: " + closedLoop.describeRun());
         long heldRate = 0;
         long failedRate = context.options.rate;
         for (; probeRate(workload, failedRate); failedRate *= 2) {

@@ -27,6 +27,17 @@ final class LoadRun {
     }
 
     LoadReport awaitReport() throws IOException, InterruptedException {
+        return awaitReport(process, reportFile);
+    }
+
+    /** Runs bench with no delay before its start. */
+    static LoadReport runImmediately(ScenarioCluster cluster, String arguments)
+            throws IOException, InterruptedException {
+        Path reportFile = cluster.directory.resolve("probe-" + System.currentTimeMillis() + ".json");
+        return awaitReport(cluster.startCommand("bench --json " + arguments, reportFile), reportFile);
+    }
+
+    private static LoadReport awaitReport(Process process, Path reportFile) throws IOException, InterruptedException {
         ScenarioCluster.awaitCommand(process, reportFile);
         return new LoadReport(new ObjectMapper().readTree(reportFile.toFile()));
     }

@@ -82,7 +82,7 @@ final class ScenarioContext implements AutoCloseable {
     LoadReport runProbe(Workload workload, String arguments) throws IOException, InterruptedException {
         prepareWorkload(workload);
         String allArguments = formatPopulation(workload) + " --verify none " + arguments;
-        return new LoadRun(getCluster(), allArguments, PROBE_WARM_UP_SECONDS).awaitReport();
+        return LoadRun.runImmediately(getCluster(), allArguments + " --warm-up " + PROBE_WARM_UP_SECONDS);
     }
 
     void verifyCluster() throws IOException, InterruptedException {
