@@ -30,6 +30,8 @@ now compares 30 with 60 ms, as the second run did.
 **Decision.** Deferred reads are the default. Bounds alone are enough while makers are well funded, and gain nothing
 certain over locks once a maker is near zero: only deferred reads keep one round there.
 
+In the simulator, a link of a chain under `locks` costs 1.0 to 1.5 round trips ([simulation.md](simulation.md)).
+
 **Unexplained.** `bounds` on `tight-makers` sustains far less than its 31 rounds for a single batch predict. A maker's
 balance may have been away from zero during those three batches, whereas a closed loop collects its whole window behind
 the slowest account. We did not test that.

@@ -129,7 +129,7 @@ A third of these seeds draw leaf relays, a busy leader or both. None gave a wron
 | `38b954e` | 35,000 from 7100000 | None |
 | `a191a23` | 50,000 from 7200000 | None |
 
-All three missed the 5 s deadline of a healthy cluster, and remain open. Each draws `locks` and a long chain, passes with
+All three missed the 5 s deadline of a healthy cluster. Each draws `locks` and a long chain, passes with
 `scheduling=deferred`, and leaves more calls unfinished without the two fixes above. The time for each link of the chain
 is the likely limit. A large window helps the first two, so a chain outside the window is still slower than one inside.
 
@@ -138,6 +138,75 @@ is the likely limit. A large window helps the first two, so a chain outside the 
 | 6210998 | 517 | Leaves, which flush every 8.4 ms here | Passes with `relay_direct_nodes=6`; 70 unfinished with a window of 262,144 |
 | 7020694 | 1,144 | 827 µs between a relay's messages, a window of 512 | Passes with `relay_message_interval_micros=10`; 36 unfinished with the large window |
 | 7080477 | 1,903 | Leaves, and `relay_evaluation=off` | 588 unfinished with `relay_direct_nodes=6`; 1,832 with the large window |
+
+## Chains under locks: three defects and one wrong deadline
+
+`LockModel` replays a run's transfers in the published order on an ideal cluster, where only the exchange of reads takes
+time: the drawn mean latency for each hop. Counting only committed transfers gives a lower bound. Rejected ones hold locks
+too, but the model knows only their reported failure and not an earlier one, so with them it is an estimate. Times are
+simulated seconds from the start of the traffic, at `0aee186`.
+
+| Seed | Round trip | Links: committed, all | Lower bound | Estimate | Deadline | Finished | Per link |
+|---|---|---|---|---|---|---|---|
+| 4013312 | 7.5 ms | 344, 449 | 2.61 | 3.40 | 5.80 | 5.13 | 11.4 ms |
+| 5008617 | 3.1 ms | 941, 1,134 | 2.97 | 3.56 | 5.46 | 5.41 | 4.8 ms |
+| 6210998 | up to 12.3 ms (leaves) | 359, 773 | 4.10 | 8.78 | 8.36 | 9.99 | 12.9 ms |
+| 7020694 | 6.6 ms | 552, 605 | 4.23 | 4.59 | 6.22 | 9.47 | 15.7 ms |
+| 7080477 | up to 18.3 ms (leaves) | 428, 607 | **7.07** | 10.19 | **5.40** | 11.19 | 18.4 ms |
+
+So 7080477 cannot meet its deadline at its mean latency, 6210998 is on the edge, and 7020694 wasted half of its time. We
+also ran 8,000 seeds with `--scenario NO_FAULTS --set scheduling=locks`, and 689 with 3,500 operations forced into
+300 ms, and read those furthest above the model.
+
+| Defect | Fix | Gain by itself |
+|---|---|---|
+| A relay drops the short form of a read outside its window. Replicas republished only after a *second* repair round, so a zone whose siblings answered the first never did, and stalled 150 ms at each such transfer. | A replica also republishes after the first round if the operation has left the relay's window. That happens at most once for each operation. | 7020694: 9.47 to 5.30 s |
+| A leaf waited 16 message intervals between flushes even if it served two nodes. | It waits at most as long as the root's tick for those nodes. From eight nodes a tick, nothing changes. | Forced seed 9002661: 13.3 to 5.3 s. 6210998: 9.03 to 8.69 s, within the noise |
+| Every replica asked sequencer 0 for the log first, and a sequencer serves one slice at a time. 72 replicas with 2.9 KB inboxes queued there, under `deferred` too. | A replica starts with its own zone's sequencer. | Forced seed 9100097: 13.7 to 1.8 s |
+
+**Wrong guess.** We expected the relay's tick to be the waste. With no tick at all, 5008617 took 5.62 s instead of 5.40
+and 7020694 took 5.48 instead of 5.30; other runs of either differ by as much. What separates 5008617 from its estimate
+is largely that a round waits for its slowest message. With a constant latency and a large window it took 4.71 s against an
+estimate of 3.61, and with the random latency 5.60 against 3.78. The tick is unchanged. Retries still grow the backlog,
+but they take no locks and do not lengthen a chain.
+
+**The new check** changes nothing for `deferred` and `bounds`. Under `locks` the deadline is the later of the old one and
+1.5 s after the model's end, where a round costs 1.25 round trips plus half a tick, and at least one tick. It is therefore
+looser for long chains, most of all through leaves. It is stricter in one way: the oldest undecided operation may not
+wait 1.5 s, where the longest wait in the runs above was 0.85 s. A factor of 1.125 for the hops through a leaf failed two
+of the 689 heavy runs by 3%. A whole tick for each round would have allowed 9002661 17 s, and hidden the leaf's defect.
+
+Each planted bug ran on the seeds above and on 4004142 and 4040651. The old check fails 6210998 and 7080477 without any
+bug, so only the new check's column counts them.
+
+| Planted bug | The old check fails | The new check fails |
+|---|---|---|
+| The sweep drops a chain that is being decided (reverts `27e5efa`) | 4013312, 5008617, 7020694 | The same, 6210998 and 7080477 |
+| The first fetch ignores the client's timeout (reverts that fix) | 4004142 | The same |
+| No republication after the first round (reverts the fix above) | 5008617 | The same |
+| No republication at all | 4013312, 7020694 | The same |
+| A leaf always waits 16 intervals (reverts the fix above) | None of these; forced 9002661, with or without the bug | Forced 9002661, only with the bug |
+| A relay forwards no outcome for every hundredth position | 5008617 | The same |
+| The shortest tick is 10 ms | 4013312, 5008617, 7020694 | The same |
+| Repair starts after 2 s | 4013312, 5008617 | The same, also by the stall rule |
+
+5008617 did not finish within our 40 s of real time without any republication. The scripted tests fail for the sweep, the
+first-round republication, the leaf's interval, and the early results of seed 2002597.
+
+**Margin.** With six other sources of delays for each seed, the least margins were 0.75 s (4013312), 1.01 s (5008617),
+1.96 s (7020694), 3.6 s (7080477) and 4.8 s (6210998). The old deadline would have failed 5008617 in two of those six runs.
+
+After the constants were fixed, 512 new heavy runs passed, of which the old deadline fails 14. The least margin was 0.1 s,
+so a rare seed may still miss the deadline without a defect. Of the ordinary seeds, 24,000 from 7300000 at `d8bda4d` and
+24,000 from 7400000 at `48c058a` all passed.
+
+## A paused leaf
+
+A node left a paused leaf after the link timeout, tried the same leaf again because it had worked before, and so moved only
+after two timeouts. It now takes the next leaf after 1.2 s of silence, twice the time after which it already leaves that
+relay's feed. A route on which the root has not yet answered keeps the whole link timeout, so a slow or paused root moves
+each node once, and a node does not count its own pause. `LeafRelayTest` fails without each of these three rules.
+A heartbeat from the leaf would tell a paused root from a paused leaf, but needs a new message to save one reconnect.
 
 ## Options not taken
 
