@@ -58,6 +58,16 @@ About a third of the time is background work. In a separate run of 45 million id
 insertions was 14 µs at the median, 169 µs at p99.9 and 1.4 ms at most. For `doWork` with completions it was 155 µs at
 p99.9 and 14 ms at most; that outlier was not explained. Collector pauses reached 31 ms.
 
+## A whole replica in 4 GiB
+
+`ReplicaBenchmark DIRECTORY 1 clearing 1 10000000 4000 220` ran at `7231108` on the disk and one core of a busy machine, with a 4 GiB
+node's options: a touched heap of 2,457 MiB and the Serial collector. No kernel limit was set. Instead a script measured the
+process and the cached pages of its files twice a second, and evicted those pages whenever the sum passed 3.5 GiB. Peak resident
+memory was 2.49 GiB, and the highest sum 3.55 GiB.
+
+In one run the first 22 million transfers went at 1,226,000/s, and those from 198 to 220 million at 1,050,000/s: 86%. The
+tenths between ranged from 992,000 to 1,425,000/s, with no trend.
+
 ## Limits
 
 **Two billion ids do not fit 4 GiB.** `IdIndexBenchmark DIRECTORY 20 8` models that at 1/100 scale, on tmpfs:

@@ -8,6 +8,8 @@ The same launcher must serve a machine with one core and 4 GiB, and 132 nodes on
 
 `JvmOptions` gives each node a share of its host by expected load, and tells the JVM its share of the cores with `ActiveProcessorCount`. Collector, compiler, worker and I/O threads all follow that one number. The heap takes 60% of a dedicated machine, because history and index reads depend on the page cache. The young generation is capped at 384 MiB, so that allocation keeps reusing memory that is already mapped. That cap, transparent huge pages and the disabled performance counters file were chosen by reasoning and not measured separately.
 
+On a shared machine the heap starts small and grows. `MinHeapFreeRatio=15` keeps it near the live data; [stalled-ledgers.md](stalled-ledgers.md#a-fixed-footprint) has the gain and the cost.
+
 ## Collector
 
 The first guess was G1 everywhere, on the grounds that hot paths allocate little. The replica benchmark on a quiet 4-core machine contradicted it:

@@ -43,7 +43,7 @@ We guessed id indexes and heap expansion. Allocation profiles, class histograms 
 
 | Cause | Evidence | Remedy |
 |---|---|---|
-| Id filters | 5 B per id on each replica, up to the budget | None. The scenario prints them, and leaves them out of its check. |
+| Id filters | 5 B per id on each replica, up to the budget | None at first; see [below](#a-fixed-footprint). |
 | Each flush of the id index allocated its buffers in the old generation | 65 MB in 45 s on a node with 19 replicas | The index reuses them. |
 | Balance reads that wait for a stalled account, each retaining its whole feed message | One node's live heap went from 166 to 582 MB, and fell when the ledger returned | A read keeps a copy of its own section. The cap on waiting reads bounds the rest. |
 | History pages, freed and allocated again every second | 15 MB in 45 s on that node | Keep a few free pages. |
@@ -62,6 +62,36 @@ falling rate, while the waiting transfers went from 13,202 to 22,927.
 **Repair rounds.** Twice a second every replica asked about all its waiting operations and republished them, which was
 nearly half of a node's CPU time. Once the oldest has waited 5 s, a round now asks about the oldest 128, the recent ones
 and an eleventh of the others. On seven cores at 50,000/s, p50 during the stall fell from 131 to 13 ms.
+
+## A fixed footprint
+
+That run's check left the filters out, and total memory was still rising. The runs below check the total. They have 30 million
+accounts and 16 cores of a machine that ran other work, and each is one run.
+
+| Version | Rate | Resident MiB at 60 s; 420 s; 600 s | Filters | Last 3 minutes: resident; live heap |
+|---|---|---|---|---|
+| Filters that grow to a small budget (1% of the heap), for 480 s | 100,000/s | 18,097 at 48 s; 18,581 at 480 s | 347 to 361 | 0.8% in the last 144 s; not measured |
+| Filters allocated at opening (10%) | 200,000/s | 24,082; 25,687; 25,771 | 3,645 | 0.5%; 0.6% (3,996 to 4,022 MiB in one zone) |
+| Also `MinHeapFreeRatio=15`; verified | 200,000/s | 22,129; 23,549; 23,730 | 3,645 | 0.9%; 0.6% (4,035 to 4,060 MiB) |
+
+**Filters.** Ids never expire, so a filter either grows or loses precision. The default budget on this machine is about 20 GiB,
+which takes hours to fill. Allocating it at once would burden every local cluster, and a smaller default would slow long
+runs. A budget that the operator sets with `id_memory_percent` is therefore allocated at opening, and the scenario sets one.
+With the default, filters still grow by 5 B an id up to their budget. A dedicated node's resident memory is constant either way.
+
+**The rest was garbage.** Each checkpoint encodes the waiting transfers, 3.4 MB on USD, and copies them about six times. Those
+arrays are pretenured, so the old generation gained 0.4 to 1 MB/s, and filled whatever was committed: 1.7 times the live
+data. The lower ratio caps that, and took 2 GiB off the total. It costs a full collection of 80 to 180 ms every two to five minutes on
+a node instead of about every seven. Reusing the checkpoint's buffer would remove the cause, and is not built.
+
+**What still grows** is the waiting transfers, from 21,190 to 35,417 on USD at a falling rate, and the reads that wait behind
+them. They explain the live heap's 25 MiB, as far as class histograms of three nodes show. A ledger refuses all debits at 125,000
+stalled checks, and a replica holds at most about 8,192 waiting reads.
+
+**The first stall recompiles the nodes.** At 200,000/s on those 16 cores, both long runs missed the rate requirement: the other
+transfers kept 65% and 61% in the first 10 s, and 99.7% afterwards. We suspected the full repair rounds of the first 5 s. But a
+second stall of the same cluster showed no dip, and compiler threads took three of the cores during a first one.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, which compiles branches that were never taken, left a similar dip.
 
 ## A stopping gateway
 

@@ -32,6 +32,9 @@ final class HistoryFiles {
     private static final int MAX_INTERVAL_BYTES = 64 << 10;
     private static final int MAX_HANDLES = 8;
 
+    /** A process's histories sync one at a time, so that they do not fill the queue of a disk that the log shares. */
+    private static final Object SYNC_LOCK = new Object();
+
     /** The first record that starts in an interval. timeMillis is the highest time through that record. */
     record IndexEntry(long location, long position, long timeMillis) {}
 
@@ -54,7 +57,6 @@ final class HistoryFiles {
     private final List<Handle> unsyncedHandles = new ArrayList<>();
     private final BitSet adoptedSegments = new BitSet();
     private final List<Long> adoptedLocations = new ArrayList<>();
-    private final Object syncLock = new Object();
     private boolean isDirectoryUnsynced;
     private boolean isClosed;
 
@@ -138,7 +140,7 @@ final class HistoryFiles {
 
     /** Makes every completed write durable. */
     void sync() {
-        synchronized (syncLock) {
+        synchronized (SYNC_LOCK) {
             List<Handle> syncedHandles;
             List<Long> syncedLocations;
             boolean syncsDirectory;
