@@ -8,6 +8,9 @@ import java.util.Arrays;
  * The undecided operations in order of creation, in flat arrays with a chained hash index by position. Removing an
  * operation only clears its position, and a full log is compacted, so all memory is written sequentially. An index is
  * valid until the next append of an operation or {@link #compactIfSparse}.
+ *
+ * <p>Results mostly arrive in the log's order, so a search first tries the last operation found and its successor.
+ * Operations are hashed only when that fails.
  */
 final class OperationLog {
     // An operation's fields.
@@ -41,6 +44,8 @@ final class OperationLog {
     private int limitIndex = 1;
     private int checkCount;
     private int operationCount;
+    private int firstUnhashedIndex = 1;
+    private int lastFoundIndex = NONE;
 
     int getOperationCount() {
         return operationCount;
@@ -52,7 +57,7 @@ final class OperationLog {
 
     /** Returns the index of the oldest operation, or NONE. */
     int findOldest() {
-        int index = findNewer(firstIndex - 1);
+        int index = operationCount == 0 ? NONE : findNewer(firstIndex - 1);
         firstIndex = index == NONE ? limitIndex : index;
         return index;
     }
@@ -69,10 +74,24 @@ final class OperationLog {
 
     /** Returns the index of the operation at position, or NONE. */
     int findOperation(long position) {
-        int index = position == 0 ? NONE : buckets[getBucket(position)];
+        if (position == 0 || operationCount == 0) {
+            return NONE;
+        }
+        if (hasOperationAt(lastFoundIndex + 1, position)) {
+            return ++lastFoundIndex;
+        }
+        return hasOperationAt(lastFoundIndex, position) ? lastFoundIndex : findByHash(position);
+    }
+
+    private int findByHash(long position) {
+        for (; firstUnhashedIndex < limitIndex; firstUnhashedIndex++) {
+            addToBucket(firstUnhashedIndex);
+        }
+        int index = buckets[getBucket(position)];
         while (index != NONE && getPosition(index) != position) {
             index = (int) operations[index * STRIDE + LINKS];
         }
+        lastFoundIndex = index == NONE ? lastFoundIndex : index;
         return index;
     }
 
@@ -89,7 +108,7 @@ final class OperationLog {
         int offset = index * STRIDE;
         operations[offset + POSITION] = position;
         operations[offset + STATE] = state;
-        addToBucket(index, position, checkCount);
+        operations[offset + LINKS] = (long) checkCount << 32;
         operationCount++;
         return index;
     }
@@ -194,10 +213,13 @@ final class OperationLog {
         return (int) (position + (position >>> Integer.numberOfTrailingZeros(buckets.length))) & (buckets.length - 1);
     }
 
-    private void addToBucket(int index, long position, int firstCheck) {
-        int bucket = getBucket(position);
-        operations[index * STRIDE + LINKS] = (long) firstCheck << 32 | buckets[bucket];
-        buckets[bucket] = index;
+    private void addToBucket(int index) {
+        long position = getPosition(index);
+        if (position != 0) {
+            int bucket = getBucket(position);
+            operations[index * STRIDE + LINKS] |= buckets[bucket];
+            buckets[bucket] = index;
+        }
     }
 
     private void compactOperations() {
@@ -222,9 +244,8 @@ final class OperationLog {
         limitIndex = target;
         firstUnorderedIndex = 1 + orderedCount;
         fitCapacity();
-        for (int index = 1; index < limitIndex; index++) {
-            addToBucket(index, getPosition(index), getFirstCheck(index));
-        }
+        firstUnhashedIndex = 1;
+        lastFoundIndex = NONE;
     }
 
     /** Leaves two thirds of the capacity free, which amortizes a compaction, and empties the buckets. */
@@ -237,7 +258,9 @@ final class OperationLog {
             capacity /= 2;
             checks = Arrays.copyOf(checks, 2 * Math.max(MIN_CAPACITY, checkCount));
         } else {
-            Arrays.fill(buckets, NONE);
+            if (firstUnhashedIndex > 1) {
+                Arrays.fill(buckets, NONE);
+            }
             return;
         }
         operations = Arrays.copyOf(operations, capacity * STRIDE);

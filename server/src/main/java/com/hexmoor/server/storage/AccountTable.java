@@ -277,12 +277,6 @@ public final class AccountTable {
             return isComplete();
         }
 
-        /** Ends the snapshot early. After cancelling a checkpoint, the next checkpoint must be a full one. */
-        public void cancel() {
-            nextPrefix = 1 << MAX_DEPTH;
-            activeSnapshots.remove(this);
-        }
-
         public boolean isComplete() {
             return nextPrefix == 1 << MAX_DEPTH;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
@@ -35,6 +36,29 @@ class DecisionTableTest {
             actual.add(decision.position);
         }
         assertThat(actual).isEqualTo(expected).hasSize(table.getCount());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50, 2000})
+    void searchesInAndOutOfOrderFindExactlyTheUndecidedOperations(int meanRunLength) {
+        var random = new Random(1);
+        var undecided = new ArrayDeque<Long>();
+        for (long created = 1; created < 20_000; created++) {
+            // The XOR makes positions non-monotonic, as on a relay.
+            long position = (created + 8) ^ 5;
+            table.createDecision(position);
+            undecided.addLast(position);
+            if (random.nextInt(meanRunLength) == 0) {
+                long searched = position - random.nextInt(300);
+                Decision found = table.findDecision(searched);
+                assertThat(found == null ? 0 : found.position).isEqualTo(undecided.contains(searched) ? searched : 0);
+            }
+            while (undecided.size() > created % 200) {
+                Decision oldest = table.findDecision(undecided.getFirst());
+                assertThat(oldest.position).isEqualTo(undecided.removeFirst());
+                table.removeDecision(oldest);
+            }
+        }
     }
 
     @Test

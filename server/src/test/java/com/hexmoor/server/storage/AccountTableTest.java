@@ -120,18 +120,6 @@ class AccountTableTest {
     }
 
     @Test
-    void cancelledSnapshotVisitsNothing() {
-        var table = new AccountTable(1);
-        long slot = table.insert(1, 10, 0, 0);
-        var visited = new HashMap<Long, Account>();
-        var snapshot = table.startSnapshot(false, false, collectOnce(visited));
-        snapshot.cancel();
-        table.setBalance(slot, 11);
-        assertThat(snapshot.advance(100)).isTrue();
-        assertThat(visited).isEmpty();
-    }
-
-    @Test
     void snapshotDetectsCorruptRecord() {
         var table = new AccountTable(1);
         long slot = table.insert(1, 10, 0, 0);
