@@ -172,8 +172,54 @@ The first pass, which runs the spread case before the compiler has seen an unset
 cause of the difference is that the queue's paths are later inlined into the sums' methods, which are then too large to be inlined
 themselves. A test with compiler directives was too noisy to tell.
 
+## Fourth change: hashing on demand
+
+Results mostly arrive in the log's order, yet every operation was hashed by position. A search now tries the last
+operation found and its successor, and hashes the operations added since the last miss only if both fail. Out of order, it
+costs two more comparisons; that case was not timed.
+
+### Attempts
+
+The variants ran in one process, as above, on a busy machine. Identical variants differed by up to 7% in one process, and
+once by 10%, so the rows marked * give the median ratio of 8 or 12 processes and the others that of three.
+
+| Change | Spread | Funded pair | Nearly empty pair |
+|---|---|---|---|
+| Hashing on demand* | -6% to -7% | -7% to -10% | Within the noise |
+| An empty log is neither searched nor scanned* | -1% | -2% | -4% |
+| An object for an account's sums, with a reference to its queue, instead of four longs | +7%; removed | +1% | -3% |
+| On top of that, allocation by scanning the ring for a free record, without a bitmap | +4%; removed | +2% | +5% |
+| A group's sums are prefetched with its accounts* | +2%; removed | +4% | +3% |
+| A tag is allocated without a branch* | -2%; removed | +10% | +5% |
+| Arrays held in locals while legs are decided and resolved; no pool lookup with one pool* | +1%; removed | -2% | +5% |
+| The queue's paths are kept out of line by compiler directives* | -1%; removed | -1% | -1% |
+| 40 B an operation, with the bucket links in an array of their own* | 0%; removed | 0% | +2% |
+| A null cursor instead of the sentinel, no virtual call in the bounds, no pool lookup with one pool* | -2%; removed | -3% | 0% |
+
+A variant that never sees an unsettled check is 7% faster when spread, all of it in queueing. The directives did not
+recover that, so inlining of the queue's paths does not explain it.
+
+### Results
+
+`GraphBenchmark`, commits `fa13b7f` and `80415c1` alternately, four runs each on eight pinned cores of an idle AMD EPYC
+virtual machine. Figures are ms for 10,000 transfers, from the second pass at that size.
+
+| | Spread over accounts | One funded pair | One nearly empty pair |
+|---|---|---|---|
+| Before | 1.00, 1.02, 1.02, 1.02 | 0.83, 0.84, 0.82, 0.83 | 1.65, 1.59, 1.64, 1.56 |
+| After | 0.97, 0.92, 0.99, 0.97 | 0.78, 0.71, 0.76, 0.78 | 1.58, 1.56, 1.65, 1.65 |
+| After: cost of a leg at 100,000 over that at 1,000 | 1.4-1.5 | 1.0-1.2 | 1.1 |
+
+In the same runs, `ReplicaBenchmark DIR 1 clearing 40 30000000 4000 8 adaptive_workers=off` gave 2.14, 2.04, 2.35 and 1.93
+million transfers/s before, and 2.17, 2.18, 2.05 and 2.34 after, with equal state hashes: no change.
+
+**The spread case is 3% under 1 ms, and the nearly empty pair still misses it.** No step of the latter was found to be
+unnecessary: a chain needs both entries, evaluation reads the tail's bounds, and settling reads the cursor's.
+
 ## Wrong guesses
 
+- Objects were expected to beat the flat records of sums, because they need no bounds checks. When spread they were
+  slower, probably because of their 48 B and one more dependent load.
 - The layout was expected to speed up every case. It helps only where the graph leaves the cache. In cache, the profile
   is flat, with no method above 8%, and an id costs an array load that a reference did not.
 - FX was 40% of a worker's time, so a whole replica was expected to gain much. One worker went from 1.66-1.77 to
