@@ -200,6 +200,40 @@ After the constants were fixed, 512 new heavy runs passed, of which the old dead
 so a rare seed may still miss the deadline without a defect. Of the ordinary seeds, 24,000 from 7300000 at `d8bda4d` and
 24,000 from 7400000 at `48c058a` all passed.
 
+### Independent review of that check
+
+The fixed deadline was wrong under `locks`. At `e76a917` the committed transfers of 7080477 alone need 5.77 s against a
+deadline of 5.40 s. That is less than the 7.07 s above, because the published order and the outcomes change with the
+code. 6210998 proves nothing: its bound is 4.27 s, and it ends at 8.37 s against 8.36 s. The deadline of the other rules is
+unchanged. But the replacement was looser than chains require, in five ways.
+
+| Looseness | Now |
+|---|---|
+| Every call got the deadline of the run's last link. | A call's deadline follows from the calls up to its own position. |
+| The extension also applied after the ledgers had decided everything. | Past the fixed deadline, 1.5 s without an undecided operation fails the run. The longest seen was 0.81 s. |
+| The tick assumed that one leaf serves all of a zone's indirect nodes. | They are divided among the leaves. The model of forced seed 8800213 fell from 9.35 to 5.62 s; the run takes 4.51 s. |
+| The model took the relay's message interval from the production code. | It reads the setting itself. |
+| A call that was sequenced before earlier calls postponed all of them in the model. | A call starts no later than its successors. No test isolates this rule. |
+
+| Planted bug, on the five seeds above | The first version fails | The second also fails |
+|---|---|---|
+| Gateways withhold the outcomes of positions 400 to 419 for 8.5 s | 4013312, 7020694 | 6210998, 7080477. The bug does not change 5008617. |
+| Gateways withhold every outcome from 4 to 11.5 s after position 400 | 4013312, 5008617, 7020694 | 6210998, 7080477 |
+| The relay's message interval is four times its setting | None. The model of 6210998 grows from 12.0 to 15.2 s. | None. That model is 11.7 s. |
+
+**What remains.** The model still takes the order and the outcomes from the run, but no time that the cluster produced. It
+overestimates rejected transfers, so the margin of 6210998 is still 3.0 s. The other four seeds have 0.8 to 1.8 s.
+
+**Misses without a planted bug.** All 3,000 seeds from 8910000 with `--scenario NO_FAULTS --set scheduling=locks` passed.
+With 3,500 operations forced into 300 ms, three of about 1,000 seeds from 8800000 and 8900000 failed. Each draws a message
+interval above 1.2 ms, and each fails the fixed deadline too. We left the constants alone.
+
+| Forced seed | Late by | First version | Observation |
+|---|---|---|---|
+| 8800154 | 1.18 s | Fails | A leaf's flush interval adds to the root's tick. Without that wait, the run takes 10.3 s instead of 13.9 s. |
+| 8900444 | 0.23 s | Passes | Its window is 64 positions. It passes with 65,536. |
+| 8900118 | 0.01 s | Passes | The tick dominates, and the run takes 26% longer than the model. |
+
 ## A paused leaf
 
 A node left a paused leaf after the link timeout, tried the same leaf again because it had worked before, and so moved only

@@ -6,8 +6,10 @@ import com.hexmoor.protocol.model.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Textbook locks on an ideal cluster, in which only the exchange of reads between ledgers takes time. A transfer reads
@@ -22,20 +24,34 @@ final class LockModel {
         this.relayDelayNanos = relayDelayNanos;
     }
 
-    /** Executes the finished calls in the published order, and returns when the last lock is released. */
-    long computeEndNanos(List<SimulatedClient.Call> calls) {
-        long lastPosition = 0;
-        for (SimulatedClient.Call call : calls.stream()
+    /**
+     * Executes the finished calls in the published order. Returns, in that order, the time by which each call and all
+     * earlier ones have released their locks.
+     */
+    SequencedMap<SimulatedClient.Call, Long> computeEndNanosByCall(List<SimulatedClient.Call> calls) {
+        List<SimulatedClient.Call> orderedCalls = calls.stream()
                 .sorted(Comparator.comparingLong(call -> call.getLastResult().position()))
-                .toList()) {
+                .toList();
+        // A call starts no later than its successors, or late sequencing would postpone a whole chain.
+        long[] startNanos = orderedCalls.stream()
+                .mapToLong(SimulatedClient.Call::getStartNanos)
+                .toArray();
+        for (int index = startNanos.length - 2; index >= 0; index--) {
+            startNanos[index] = Math.min(startNanos[index], startNanos[index + 1]);
+        }
+        var endNanosByCall = new LinkedHashMap<SimulatedClient.Call, Long>();
+        long lastPosition = 0;
+        for (int index = 0; index < startNanos.length; index++) {
+            SimulatedClient.Call call = orderedCalls.get(index);
             Result result = call.getLastResult();
             // A duplicate reports its original's position, and takes no lock.
             if (call.getOperation() instanceof Transfer transfer && result.position() > lastPosition) {
                 lastPosition = result.position();
-                executeTransfer(transfer, result, call.getStartNanos());
+                executeTransfer(transfer, result, startNanos[index]);
             }
+            endNanosByCall.put(call, releaseNanosByAccount.values().stream().reduce(0L, Math::max));
         }
-        return releaseNanosByAccount.values().stream().reduce(0L, Math::max);
+        return endNanosByCall;
     }
 
     private void executeTransfer(Transfer transfer, Result result, long startNanos) {

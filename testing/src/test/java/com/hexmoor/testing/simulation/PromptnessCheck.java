@@ -1,5 +1,6 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.MICROSECOND;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static com.hexmoor.testing.history.PromiseViolation.require;
@@ -7,9 +8,9 @@ import static com.hexmoor.testing.history.PromiseViolation.require;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.Scheduler;
-import com.hexmoor.server.wire.FeedProtocol;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -17,8 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * A healthy cluster finishes every call within 5 s of the end of the traffic. Under locks, a long dependency chain can
- * need more than that for its round trips alone. Such a run gets the time of {@link LockModel}, and no run under locks
- * may stall. See journal/simulation.md for the measurements behind the constants.
+ * need more than that for its round trips alone. A call behind such a chain gets the time of {@link LockModel}, and no
+ * run under locks may stall. See journal/simulation.md for the measurements behind the constants.
  */
 final class PromptnessCheck {
     static final String PROMISE = "a healthy cluster answers promptly";
@@ -57,32 +58,33 @@ final class PromptnessCheck {
             return;
         }
         long fixedDeadlineNanos = scheduler.getNowNanos() + timeoutNanos;
-        runWithoutStall(fixedDeadlineNanos + MAX_CHAIN_NANOS);
-        // The chains depend on the published order, so this deadline is known only afterwards.
-        long modelEndNanos = new LockModel(config.ledgers().stream()
-                        .collect(Collectors.toMap(code -> code, this::estimateRelayDelayNanos)))
-                .computeEndNanos(workload.getCalls());
-        long deadlineNanos = Math.max(fixedDeadlineNanos, modelEndNanos + MODEL_SLACK_NANOS);
-        require(
-                scheduler.getNowNanos() <= deadlineNanos,
-                PROMISE,
-                () -> "endNanos=%d, deadlineNanos=%d, modelEndNanos=%d"
-                        .formatted(scheduler.getNowNanos(), deadlineNanos, modelEndNanos));
+        runWithoutStall(fixedDeadlineNanos);
+        // The chains depend on the published order, so these deadlines are known only afterwards.
+        new LockModel(config.ledgers().stream().collect(Collectors.toMap(code -> code, this::estimateRelayDelayNanos)))
+                .computeEndNanosByCall(workload.getCalls())
+                .forEach((call, modelEndNanos) -> require(
+                        call.getFinishNanos() <= Math.max(fixedDeadlineNanos, modelEndNanos + MODEL_SLACK_NANOS),
+                        PROMISE,
+                        () -> "finishNanos=%d, fixedDeadlineNanos=%d, modelEndNanos=%d for %s"
+                                .formatted(call.getFinishNanos(), fixedDeadlineNanos, modelEndNanos, call)));
     }
 
-    private void runWithoutStall(long deadlineNanos) {
+    private void runWithoutStall(long fixedDeadlineNanos) {
         long lastPosition = 0;
         long progressNanos = scheduler.getNowNanos();
         while (!scheduler.runUntil(workload::isFinished, POLL_INTERVAL_NANOS)) {
+            long nowNanos = scheduler.getNowNanos();
             long position = findBlockedPosition();
-            if (position < 0 || position != lastPosition) {
+            if (position != lastPosition) {
                 lastPosition = position;
-                progressNanos = scheduler.getNowNanos();
+                progressNanos = nowNanos;
             }
-            if (scheduler.getNowNanos() - progressNanos > STALL_TIMEOUT_NANOS) {
+            boolean isStalled = nowNanos - progressNanos > STALL_TIMEOUT_NANOS;
+            if (isStalled && position >= 0) {
                 throw context.createViolation(STALL_PROMISE, "no ledger advances from position=" + position);
             }
-            if (scheduler.getNowNanos() > deadlineNanos) {
+            // Only a chain that is still being decided extends the fixed deadline.
+            if (nowNanos > fixedDeadlineNanos + (isStalled ? 0 : MAX_CHAIN_NANOS)) {
                 throw context.createViolation(PROMISE, workload.describeUnfinished());
             }
         }
@@ -119,9 +121,16 @@ final class PromptnessCheck {
         List<NodeConfig> hosts = config.nodes().stream()
                 .filter(node -> node.role().hostsReplicas() && node.zone() == zone)
                 .toList();
-        long messageCount = Math.max(
-                hosts.size(), 2 * hosts.stream().filter(host -> !isDirect(host)).count());
-        return Math.max(MILLISECOND, messageCount * FeedProtocol.getMessageIntervalNanos(config));
+        long leafCount = config.findNodes(Role.RELAY).stream()
+                        .filter(relay -> relay.zone() == zone)
+                        .count()
+                - 1;
+        long indirectCount = hosts.stream().filter(host -> !isDirect(host)).count();
+        // The leaves work in parallel, and each sends and receives one message for each of its nodes.
+        long messageCount = Math.max(hosts.size(), 2 * Math.ceilDiv(indirectCount, Math.max(1, leafCount)));
+        // Reads the setting itself, so that a defect in the relay's interval cannot extend the deadline.
+        long intervalNanos = config.settings().getLong("relay_message_interval_micros", 100) * MICROSECOND;
+        return Math.max(MILLISECOND, messageCount * intervalNanos);
     }
 
     private boolean isDirect(NodeConfig host) {

@@ -5,9 +5,12 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The check allows a chain under locks the time of its round trips, and nothing else. */
@@ -23,7 +26,9 @@ class PromptnessCheckTest {
         runCheck(cluster);
 
         var model = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS));
-        long modelEndNanos = model.computeEndNanos(cluster.workload.getCalls());
+        long modelEndNanos = model.computeEndNanosByCall(cluster.workload.getCalls())
+                .lastEntry()
+                .getValue();
         assertThat(modelEndNanos - startNanos)
                 .isEqualTo(CHAIN_LENGTH * 2 * LATENCY_NANOS)
                 .isGreaterThan(5 * SECOND);
@@ -41,6 +46,31 @@ class PromptnessCheckTest {
         }
         cluster.submitTransfers(CHAIN_LENGTH);
         assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+    }
+
+    @Test
+    void lateAnswerAtTheStartOfAChainFailsEvenIfTheChainEndsInTime() {
+        StartedCluster cluster = startCluster("locks");
+        cluster.submitTransfers(CHAIN_LENGTH);
+        cluster.context.getScheduler().runFor(200 * MILLISECOND);
+        isolateNodes(cluster, node -> node.role() == Role.GATEWAY, 5100 * MILLISECOND);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+
+        long modelEndNanos = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS))
+                .computeEndNanosByCall(cluster.workload.getCalls())
+                .lastEntry()
+                .getValue();
+        assertThat(cluster.context.getScheduler().getNowNanos()).isLessThan(modelEndNanos + 3 * SECOND);
+    }
+
+    @Test
+    void idleLedgersKeepTheFixedDeadline() {
+        StartedCluster cluster = startCluster("locks");
+        long startNanos = cluster.context.getScheduler().getNowNanos();
+        isolateNodes(cluster, node -> node.role() == Role.GATEWAY, 10 * SECOND);
+        cluster.submitTransfers(1);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+        assertThat(cluster.context.getScheduler().getNowNanos() - startNanos).isLessThan(5100 * MILLISECOND);
     }
 
     @Test
@@ -65,12 +95,16 @@ class PromptnessCheckTest {
 
     /** Submits a transfer that waits for the EUR replicas for durationNanos. */
     private static void isolateEurReplicas(StartedCluster cluster, long durationNanos) {
+        isolateNodes(cluster, node -> node.ledgers().contains(1), durationNanos);
+        cluster.submitTransfers(1);
+    }
+
+    private static void isolateNodes(StartedCluster cluster, Predicate<NodeConfig> filter, long durationNanos) {
         var network = cluster.context.getCluster().getNetwork();
         cluster.context
-                .findMachines(node -> node.ledgers().contains(1))
-                .forEach(host -> network.isolate(host.getConfig().index()));
+                .findMachines(filter)
+                .forEach(machine -> network.isolate(machine.getConfig().index()));
         cluster.context.getScheduler().schedule(durationNanos, network::heal);
-        cluster.submitTransfers(1);
     }
 
     private static List<SimulatedMachine> findHosts(StartedCluster cluster) {

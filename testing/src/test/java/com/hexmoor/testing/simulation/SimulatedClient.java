@@ -31,6 +31,7 @@ final class SimulatedClient {
         private final long startNanos;
         private int attemptCount;
         private boolean finished;
+        private long finishNanos;
         private @Nullable Result lastResult;
 
         Call(LedgerOperation operation, boolean mayBeAbandoned, long startNanos) {
@@ -45,6 +46,11 @@ final class SimulatedClient {
 
         long getStartNanos() {
             return startNanos;
+        }
+
+        /** Returns the time of the final result or permanent refusal, or 0. */
+        long getFinishNanos() {
+            return finishNanos;
         }
 
         boolean isFinished() {
@@ -156,6 +162,7 @@ final class SimulatedClient {
                         "exactly the valid operations are accepted",
                         call::toString);
                 call.finished = true;
+                call.finishNanos = context.getScheduler().getNowNanos();
                 context.getStatistics()
                         .addSample(
                                 "latency_ms", (context.getScheduler().getNowNanos() - call.startNanos) / MILLISECOND);
