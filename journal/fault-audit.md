@@ -82,7 +82,7 @@ The reading also found three limits. A forward clock jump on a leader held batch
 
 ## Reading chunk replication
 
-Read at `d3312d9`: the package `chunks`, and its uses in the sequencer, Raft, the relay and the gateway. No path gives a
+Read at `bccd3fc`: the package `chunks`, and its uses in the sequencer, Raft, the relay and the gateway. No path gives a
 wrong answer, loses an entry or reorders a link. A sequence number is reused only for a chunk that was never sent or copied.
 Jazzer ran 651,563 inputs through `ChunkFuzzTest` with no failure.
 
