@@ -54,7 +54,7 @@ public final class MessageType {
     public static final int SHARED_OUTCOMES = 62;
 
     /** Between a root relay and a leaf relay: the FEED and PUBLICATION messages of the leaf's ledger nodes. */
-    public static final int MULTIPLEXED = 67;
+    public static final int MULTIPLEXED = 69;
 
     /** Any node to ledger node: varint ledger, then ascending positions as varint deltas. */
     public static final int FETCH_OUTCOMES = 63;
