@@ -23,7 +23,7 @@ with the first batch. The three logs' fsyncs waited behind that burst together, 
 |---|---|
 | **Start the writeback of each 128 KiB chunk when a write completes it** (`sync_file_range`) | The probe's longest fsync in 10 s fell from 63 to 8 ms |
 | A random phase for each replica's timer | Not built. It would leave each fsync of a busy replica, a checkpoint or an id run as one burst of several MB. It can be added. |
-| One fsync at a time in each process | Not built: 18 processes would still fill the device's queue together. |
+| **One history sync at a time in each process** | Rejected at first, by reasoning, and added [later](#a-fresh-cluster) |
 
 The hint makes nothing durable, and every fsync remains. It was switched on and off inside one running cluster, which was
 still getting faster from run to run:
@@ -36,6 +36,28 @@ still getting faster from run to run:
 
 The first pairs looked like a cost. They were the cluster's first runs at that rate, and the two slowest had failures; we
 attribute that to heaps that were growing, and did not confirm it.
+
+## A fresh cluster
+
+That comparison flattered the hint, probably because overloads had spread the timers' phases in that cluster. On a fresh one,
+`bin/scenario capacity --workloads tight-makers` still found only 150,000/s, with a p99 of 32 to 56 ms in every second and a p50
+of 20 ms. With one history sync at a time in each process, the next fresh cluster passed 5 s probes at 200,000/s (47 ms, against 55)
+and 300,000/s (44 ms), each at the second attempt. That is one cluster of each kind.
+
+## On 32 cores
+
+These are single runs at `fa13b7f`, with `--accounts 3000000`, real fsync and the 2.5 ms round trip.
+
+| Workload | Offered /s | Seconds | p50, ms | Worst p99, ms | Verified |
+|---|---|---|---|---|---|
+| `tight-makers`, `--estimate 560000` | 560,000 | 60 | 20 | 43 | Yes |
+| `clearing`, the same | 560,000 | 60 | 18 | 34 | Yes |
+| `uniform`, from `--rate 400000` | 700,000 | 60 | 22 | 102; fails | No |
+| `uniform`, probes | 400,000; 600,000; 700,000; 750,000 | 5 | 17 to 23 | 38; 60 and 48; 49; 84 and 54 | No |
+
+The search on `uniform` was stopped during its second full run, when it had written 67 GB and nearly filled the disk, so we added
+`--estimate`. 560,000/s is thus a lower bound for the other two, and 80% of a rate that `uniform` failed to hold. Other work
+used some of the cores during that run of `uniform`, and possibly during the others.
 
 ## Errors of the harness
 

@@ -101,6 +101,9 @@ final class CapacityScenarios {
         // The first run at a high rate grows the heaps and compiles more code, which would fail a probe.
         LoadReport closedLoop = context.runProbe(workload, "--rate max --duration " + PROBE_SECONDS);
         System.err.println("warm-up: " + closedLoop.describeRun());
+        if (context.options.estimatedRate != null) {
+            return context.options.estimatedRate;
+        }
         long heldRate = 0;
         long failedRate = context.options.rate;
         for (; probeRate(workload, failedRate); failedRate *= 2) {

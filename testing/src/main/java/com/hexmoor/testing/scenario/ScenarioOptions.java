@@ -50,6 +50,10 @@ final class ScenarioOptions {
             description = "For stalled-ledger and steady-load: the reserved id budget; 0 lets the filters grow.")
     int idMemoryPercent = 10;
 
+    @Option(names = "--estimate", description = "For capacity: the rate of the first full run, instead of the probes.")
+    @Nullable
+    Long estimatedRate;
+
     @Option(names = "--workloads", split = ",", description = "For capacity: the workloads to measure.")
     List<Workload> workloads = List.of(Workload.UNIFORM, Workload.TIGHT_MAKERS, Workload.CLEARING);
 
