@@ -107,3 +107,17 @@ the same busy machine:
 | 10,000 | 10 | 510-730 | 100 |
 
 The bytes are arrays per chunk and per message, including the simulated link's copies; no object exists per operation.
+
+## On 32 cores
+
+These are single runs of `bin/scenario overload --accounts 3000000` at `fa13b7f`, with one generator on the cluster's cores. Both
+clusters verified.
+
+| Offered /s | Before it | Result |
+|---|---|---|
+| 1,120,000 for 60 s, twice the highest rate that was shown to hold | A closed loop at 668,000/s and 70 s at 560,000/s | All acknowledged, p99 84 ms, nothing refused |
+| 1,800,000 for 20 s (`--capacity 900000 --duration 20`) | Only the closed loop with a window of 5,000 | **Nothing acknowledged from the ninth second on.** 35.8 million timeouts, 230,800 `gateway_unavailable`, no `overloaded` |
+
+The second is a collapse, and its cause is not known. The generator's send lag reached 6.4 s and one of its writes timed out, so
+transfers may have expired in the client or in the gateways' sockets before admission control saw them. The generator's heap has
+a soft limit of 1 GiB, and the cluster had never run near that rate; neither was tested as a cause.
