@@ -121,3 +121,6 @@ clusters verified.
 The second is a collapse, and its cause is not known. The generator's send lag reached 6.4 s and one of its writes timed out, so
 transfers may have expired in the client or in the gateways' sockets before admission control saw them. The generator's heap has
 a soft limit of 1 GiB, and the cluster had never run near that rate; neither was tested as a cause.
+
+The two gateways whose logs we read each closed a connection seven times with `slow_client_closed`, which takes 64 MiB of unread
+replies. That points at the client's reading of the replies, probably refusals, more than at the ledgers.
