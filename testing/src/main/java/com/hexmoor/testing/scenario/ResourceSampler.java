@@ -90,16 +90,16 @@ final class ResourceSampler {
 
     void checkGrowth(ScenarioContext context) {
         context.checkAtMost(
-                "resident memory growth, %", computeGrowthPercent(Sample::residentBytes), MAX_MEMORY_GROWTH_PERCENT);
+                "resident memory growth, %", computeGrowthPercent(Sample::residentBytes, 1), MAX_MEMORY_GROWTH_PERCENT);
         context.checkAtMost(
                 "the same without zone " + COLLECTED_ZONE + ", %",
-                computeGrowthPercent(Sample::uncollectedResidentBytes),
+                computeGrowthPercent(Sample::uncollectedResidentBytes, 1),
                 MAX_MEMORY_GROWTH_PERCENT);
         context.checkAtMost(
                 "live heap growth, %",
                 100 * (liveHeapBytes.getLast() / liveHeapBytes.getFirst() - 1), MAX_MEMORY_GROWTH_PERCENT);
         // The log is dropped in whole segments, of which it has few.
-        context.checkAtMost("log growth, %", computeGrowthPercent(Sample::logBytes), 30);
+        context.checkAtMost("log growth, %", computeGrowthPercent(Sample::logBytes, samples.size()), 30);
     }
 
     private Sample takeSample(int second) {
@@ -149,11 +149,13 @@ final class ResourceSampler {
                         .sum();
     }
 
-    /** Compares the peak of the final samples with the peak of the earlier ones. */
-    private double computeGrowthPercent(ToDoubleFunction<Sample> value) {
+    /** Compares the peak of the final samples with the peak of the baselineCount samples before them. */
+    private double computeGrowthPercent(ToDoubleFunction<Sample> value, int baselineCount) {
         int splitIndex = samples.size() - FINAL_SAMPLE_COUNT;
-        double earlierPeak =
-                samples.stream().limit(splitIndex).mapToDouble(value).max().orElseThrow();
+        double earlierPeak = samples.subList(Math.max(0, splitIndex - baselineCount), splitIndex).stream()
+                .mapToDouble(value)
+                .max()
+                .orElseThrow();
         return 100 * (samples.stream().skip(splitIndex).mapToDouble(value).max().orElseThrow() / earlierPeak - 1);
     }
 }
