@@ -124,3 +124,18 @@ a soft limit of 1 GiB, and the cluster had never run near that rate; neither was
 
 The two gateways whose logs we read each closed a connection seven times with `slow_client_closed`, which takes 64 MiB of unread
 replies. That points at the client's reading of the replies, probably refusals, more than at the ledgers.
+
+It reproduces with `bench --rate 2000000` on a local cluster that has run only 8 s of a small closed loop. Single runs:
+
+| Variant | Result |
+|---|---|
+| As it is | Nothing acknowledged from the sixth second until the load ended |
+| The client holds operations back while its socket has 1 MiB unsent, instead of writing a whole backlog at once | The same, so it was removed again |
+| That, and a generator with a touched heap of 8 GiB | The same |
+| That client, on the same cluster after one such collapse | 976,000/s acknowledged over 8 s, with single seconds from 267,000; the rest `overloaded`, no timeout |
+
+During the collapse the machine is 98% busy, with many compiler threads. A gateway's node thread is idle 28% of the time, and the
+generator's four I/O threads never are: a third of their time scans the pending calls every 25 ms or fails expired reads, and a
+quarter sends operations. After `slow_client_closed`, every unanswered operation may have been sequenced, so the client resends it
+through each refusal until its deadline. We think that this resending sustains the collapse. Next we would expire calls from a
+queue of deadlines, give a refusal's message once a frame, and limit each retry round to what the last one got through.

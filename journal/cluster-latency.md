@@ -96,7 +96,7 @@ that set its threshold we measured placement times, not the pings themselves.
 for 17 s and stayed. Followers' round trips are 3 to 7 ms under load, so the threshold is about 12 ms; we have no pings from
 that run. Only the simulator shows a transfer.
 
-## Where 2,000,000/s stands
+## At 2,000,000/s, with one stream
 
 | Machines | Acknowledged | Latency | What bound it |
 |---|---|---|---|
@@ -110,8 +110,30 @@ fallen behind received only 31 to 66 MB/s, in full-size packets. So the likely l
 
 **A follower feeding the leader's relay** (`leader_busy_bytes_per_second`) cut the leader's output from 196 to 117 MB/s and
 gained nothing: 1,700,000/s against 1,760,000/s, with another leader and a follower that was still catching up. With one
-slow follower, the other fed all three relays, and the cluster acknowledged 1,380,000/s at p50 266 ms. It is off by default.
-Replicating chunks from the gateways would divide each stream by the number of gateways; it is not built, and is the next step.
+slow follower, the other fed all three relays, and the cluster acknowledged 1,380,000/s at p50 266 ms. It was removed again.
+
+## Where 2,000,000/s stands
+
+With [chunk replication](chunk-replication.md) and the workers' pipeline, at `31bba16`, the reference cluster acknowledged all of
+2,000,000/s for 60 s at p99 55 ms (FX 64). The leader sent 3 MB/s. What remains was observed in shorter runs on those machines:
+
+| Limit | Evidence |
+|---|---|
+| USD's node thread | 57 to 62% busy at 1,700,000/s and 60 to 95% at 2,000,000/s on two of three machines, with the peaks during id merges. Every refusal that we attributed named USD. |
+| The root's stream to USD | One root sent only 69 to 79 MB/s in a plain TCP test, against 95 to 203 for the others. Its USD replica lost the feed, and then never caught up from its siblings: one request at a time gave it 1.1 to 1.7 million positions a second. Replacing that root ended the refusals. |
+| Steal time on gateways | At 1,700,000/s, generators on gateways with 58 and 100% steal saw p99 57 ms, and the others 38 ms. No other zone can hide a slow gateway. Without I/O threads those two gave 47 ms in the next run, but steal had moved too. |
+| A burst every 2 s | A second's p99 alternated, as in 36, 50, 35, 54 ms. In one 100 ms of every 2 s, a ledger node with 13 links sent 600 extra packets, about four for each machine of the cluster. We infer the tunnel's own keepalives. The clusters of 46 machines showed no such pattern. |
+
+We first suspected the links' pings, the relays' collections and the generator's progress line for that period.
+
+On a third set of machines, with four leaves a zone and 44 to 62% steal on two sequencers, 1,500,000/s had a p99 of 53 ms at
+`be88a92`. We did not separate the machines from the commit or the leaves.
+
+`tight-makers` saturated at 924,000/s, and we recorded no node's load in that run. At 350,000/s on two-core machines, a root's thread
+took about 0.8 us of CPU a transfer with a flat profile, which would fill it near 1,200,000/s.
+
+Generators stalled for 60 to 280 ms in most runs at 2,000,000/s. Their collections started at 938 MB of a touched heap of 1 GiB. With a soft
+limit of 768 MiB, the largest send lag on the next clusters was 15 ms.
 
 ## Wrong guesses
 
@@ -123,6 +145,6 @@ Replicating chunks from the gateways would divide each stream by the number of g
 
 ## What we would try next
 
-Besides replicating chunks from the gateways: an FX record goes whole to each participant, which is 45 of the relay's 70 bytes a transfer. Sending only the local legs
+A replica that catches up should fetch from several siblings at once. An FX record goes whole to each participant, which is 45 of the relay's 70 bytes a transfer. Sending only the local legs
 and a digest would halve that, but the id check could then no longer compare stored records. Two relays a zone, each
 with half the ledgers, would halve each burst at the cost of one more hop for FX.

@@ -54,6 +54,10 @@ order: a refusal for a connection's limit fenced nothing while a ledger had a sa
 | 5, at `38b954e`, with the same faults | All 15 held, on 44.7 million results | A gap of 17.5 s, restart included, and the full rate 2 s later. The standby answered the first check. |
 | 6, at `69cfc68`, after a correction to that change | All 15 held, on 45.3 million results | A gap of 15.8 s. The standby answered the first check. |
 
+Run 7, at `be88a92`, lasted 270 s with `chunk_copy_min_bytes=2000`, and added one-way partitions from each gateway to some sequencers
+and relays. All 15 promises held, on 48.3 million results. The gap after the power loss everywhere was 19.2 s, restart included. One
+sequencer logged `chunk_unavailable` once.
+
 Between runs 4 and 5, rescans of long queues became rarer, and a catch-up's timeouts stopped counting the node's own long turns.
 The second cause is inferred: it is run 2's fault again, which a simplification of `CatchUp` had let back in, and we did not
 observe which source the standby used. The two changes were not measured apart.
