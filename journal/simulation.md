@@ -242,6 +242,10 @@ relay's feed. A route on which the root has not yet answered keeps the whole lin
 each node once, and a node does not count its own pause. `LeafRelayTest` fails without each of these three rules.
 A heartbeat from the leaf would tell a paused root from a paused leaf, but needs a new message to save one reconnect.
 
+## 100,000 seeds with chunk replication
+
+At `6460ed3`, the 100,000 seeds from 10000000 had no failure.
+
 ## Options not taken
 
 | Option | Why not |
