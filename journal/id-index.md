@@ -107,3 +107,17 @@ seven cores of a busy machine, one run each:
 
 A profile of the unsaturated index is flat: about 45% of its time is in the calls and as much in the background, and no
 function exceeds 11%. It was left as it is.
+
+## Merges on a nearly full disk
+
+A review found that merges ignored `replica_disk_reserve_bytes`. A merge writes a copy of its inputs, 7.2 B an id, so one
+of more than about 75 million ids exceeds the default reserve. The replica then failed a write and exited instead of
+causing refusals, and the first flush after its restart began the same merge. The replicas of a ledger hold the same ids,
+so they reach that merge at about the same time. The simulator missed it because it treats a failed write on a full disk
+as an injected fault. Two cases in `IdIndexTest` failed with "No space left on device" before the change.
+
+| Option | Result |
+|---|---|
+| Only pause a merge below the reserve | Its partial output holds the node at the reserve, so a disk with space for more transfers refuses them. |
+| Only start a merge that fits | The history and the other replicas' merges take the same space meanwhile. |
+| Both | Chosen. Smaller merges continue, so a nearly full disk costs a few more runs for each lookup. |

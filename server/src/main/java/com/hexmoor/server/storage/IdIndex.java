@@ -52,8 +52,7 @@ public final class IdIndex {
      */
     public IdIndex(NodeRuntime runtime, String directory, byte @Nullable [] manifest, long memoryBytes) {
         this.queue = new StorageQueue(runtime, "id-index");
-        this.runSet =
-                new IdRunSet(runtime.getDisk(), queue, directory, Math.max(1, memoryBytes / 2048), backgroundEntries);
+        this.runSet = new IdRunSet(runtime, queue, directory, Math.max(1, memoryBytes / 2048), backgroundEntries);
         int defaultCapacity = Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
         this.bufferCapacity = runtime.getCluster().settings().getInt("id_buffer_entries", defaultCapacity);
         this.activeBuffer = new IdBuffer(bufferCapacity);

@@ -3,6 +3,7 @@ package com.hexmoor.server.storage;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ final class IdRunSet {
     /** Paces a job so that it leaves most of a shared core to the node thread. */
     private static final long STEP_INTERVAL_NANOS = 8_000_000;
 
+    private static final long PAUSE_INTERVAL_NANOS = 100_000_000;
     private static final int UNPACED_RUN_COUNT = 24;
     private static final int BACKLOG_RUN_COUNT = 48;
 
@@ -37,6 +39,7 @@ final class IdRunSet {
     private final StorageQueue queue;
     private final String directory;
     private final long maxBlockCount;
+    private final long diskReserveBytes;
     private final IdRunBuilder.Scratch scratch;
     /** Oldest first. */
     private final List<IdRun> runs = new ArrayList<>();
@@ -54,9 +57,15 @@ final class IdRunSet {
     private long writtenBytes;
 
     /** Only tasks of queue may use backgroundEntries. */
-    IdRunSet(Disk disk, StorageQueue queue, String directory, long maxBlockCount, IdEntries backgroundEntries) {
+    IdRunSet(
+            NodeRuntime runtime,
+            StorageQueue queue,
+            String directory,
+            long maxBlockCount,
+            IdEntries backgroundEntries) {
         this.scratch = new IdRunBuilder.Scratch(backgroundEntries, new ByteWriter());
-        this.disk = disk;
+        this.disk = runtime.getDisk();
+        this.diskReserveBytes = DiskReserve.getBytes(runtime);
         this.queue = queue;
         this.directory = directory;
         this.maxBlockCount = maxBlockCount;
@@ -126,15 +135,21 @@ final class IdRunSet {
 
     /**
      * Merges the longest suffix of the runs whose total size is at least ratio times its largest run, so an entry is
-     * rewritten once for each such factor of growth. A run counts as at least minEntryCount.
+     * rewritten once for each such factor of growth. A run counts as at least minEntryCount. The suffix is limited to
+     * the spare disk space, because the inputs stay until a later checkpoint.
      */
     void startMergeIfDue(int ratio, long minEntryCount) {
         int firstIndex = -1;
         long total = 0;
         long largest = 0;
+        long spareBytes = getSpareDiskBytes();
         for (int index = runs.size() - 1;
                 index >= 0 && !mergingNumbers.contains(runs.get(index).getNumber());
                 index--) {
+            spareBytes -= runs.get(index).getBlockBytes();
+            if (spareBytes < 0) {
+                break;
+            }
             long size = Math.max(minEntryCount, runs.get(index).getEntryCount());
             total += size;
             largest = Math.max(largest, size);
@@ -156,12 +171,16 @@ final class IdRunSet {
             if (job.isStepQueued) {
                 continue;
             }
-            if (nowNanos >= job.nextStepNanos || (job.isMerge ? runs.size() > UNPACED_RUN_COUNT : isFlushUrgent)) {
+            if (nowNanos < job.nextStepNanos && !(job.isMerge ? runs.size() > UNPACED_RUN_COUNT : isFlushUrgent)) {
+                deadlineNanos = Math.min(deadlineNanos, job.nextStepNanos);
+            } else if (job.isMerge && getSpareDiskBytes() < 0) {
+                // The history or another replica's merge has taken the space since this merge started.
+                job.nextStepNanos = nowNanos + PAUSE_INTERVAL_NANOS;
+                deadlineNanos = Math.min(deadlineNanos, job.nextStepNanos);
+            } else {
                 job.isStepQueued = true;
                 job.nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
                 queue.execute(() -> job.builder.writeStep(scratch), () -> onStepCompleted(job));
-            } else {
-                deadlineNanos = Math.min(deadlineNanos, job.nextStepNanos);
             }
         }
         return deadlineNanos;
@@ -172,6 +191,10 @@ final class IdRunSet {
         jobs.forEach(job -> queue.releaseAfterTasks(job.builder::close));
         runs.clear();
         jobs.clear();
+    }
+
+    private long getSpareDiskBytes() {
+        return disk.getFreeBytes() - diskReserveBytes;
     }
 
     private void addRun(IdRun run) {

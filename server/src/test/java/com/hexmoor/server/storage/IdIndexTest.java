@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class IdIndexTest {
     private static final String DIRECTORY = "USD/ids";
+
+    private static final int DISK_RESERVE_BYTES = 1 << 20;
+    private static final int RUN_ENTRY_COUNT = 40_000;
 
     private record Entry(long hash, long location) {}
 
@@ -265,6 +269,56 @@ class IdIndexTest {
         }
         assertThatThrownBy(() -> fixture.harness.runFor(10 * Scheduler.SECOND))
                 .isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void mergeStartsOnlyIfItsOutputLeavesTheDiskReserve() {
+        Fixture fixture = createFixtureBeforeMerge();
+        var disk = fixture.harness.getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() * 3 / 2 + DISK_RESERVE_BYTES);
+        fixture.insertEntries(RUN_ENTRY_COUNT);
+        fixture.harness.runFor(10 * Scheduler.SECOND);
+        assertThat(fixture.index.getStatistics().runCount()).isEqualTo(8);
+        assertThat(disk.list(DIRECTORY)).hasSize(8);
+        assertThat(disk.getFreeBytes()).isGreaterThanOrEqualTo(DISK_RESERVE_BYTES);
+
+        disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        fixture.insertEntries(RUN_ENTRY_COUNT);
+        fixture.harness.runUntil(() -> fixture.index.getStatistics().runCount() == 1);
+        fixture.checkEntries();
+    }
+
+    @Test
+    void mergePausesWhileFreeSpaceIsBelowTheDiskReserve() {
+        Fixture fixture = createFixtureBeforeMerge();
+        var disk = fixture.harness.getDisk();
+        fixture.insertEntries(RUN_ENTRY_COUNT);
+        fixture.harness.runUntil(() -> disk.list(DIRECTORY).size() == 9);
+        disk.setCapacityBytes(disk.getUsedBytes() + DISK_RESERVE_BYTES - 1);
+        fixture.harness.runFor(10 * Scheduler.SECOND);
+        assertThat(fixture.index.getStatistics().runCount()).isEqualTo(8);
+
+        disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        fixture.harness.getCluster().getScheduler().runFor(Scheduler.SECOND);
+        assertThat(fixture.index.getStatistics().runCount()).isEqualTo(1);
+        fixture.checkEntries();
+    }
+
+    /** Returns an index of seven runs. The eighth starts a merge whose output is about twice DISK_RESERVE_BYTES. */
+    private static Fixture createFixtureBeforeMerge() {
+        var fixture = new Fixture(
+                9,
+                16 << 20,
+                Map.of(
+                        "id_buffer_entries", String.valueOf(RUN_ENTRY_COUNT),
+                        "replica_disk_reserve_bytes", String.valueOf(DISK_RESERVE_BYTES)));
+        fixture.collisionPercent = 0;
+        for (int run = 0; run < 7; run++) {
+            fixture.insertEntries(RUN_ENTRY_COUNT);
+            fixture.harness.runFor(10 * Scheduler.SECOND);
+        }
+        assertThat(fixture.index.getStatistics().runCount()).isEqualTo(7);
+        return fixture;
     }
 
     @Test
