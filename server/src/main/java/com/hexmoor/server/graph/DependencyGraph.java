@@ -329,7 +329,8 @@ public final class DependencyGraph {
         }
     }
 
-    private void updateReadyDecisions() {
+    /** The first part of a drain, after which {@link QueuePool#resolveDecidedEntries} may run on workers. */
+    public void updateReadyDecisions() {
         for (int index = 0; index < readyCount; index++) {
             update(decisions.getById(readyIds[index]));
         }

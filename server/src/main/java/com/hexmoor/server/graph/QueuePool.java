@@ -109,7 +109,7 @@ public final class QueuePool extends Padded {
     }
 
     /** Touches only this pool and its owner, so pools may run it concurrently. */
-    void resolveDecidedEntries() {
+    public void resolveDecidedEntries() {
         if (sums != null) {
             sums.resolveDecidedLegs();
         }

@@ -14,6 +14,7 @@ import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
@@ -39,10 +40,15 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
     private final ByteReader reader = new ByteReader();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
-    /** Locations above outcomes that {@link #addResults} has yet to store in the history. */
-    private final long[] unstoredOutcomes = new long[256];
+    /** Locations above outcomes that {@link #storeOutcomes} has yet to store in the history. */
+    private long[] unstoredOutcomes = new long[256];
 
     private int unstoredCount;
+
+    // The positions whose records addResults applies, and whether it has met a later one.
+    private long resultsAfterPosition;
+    private long resultsThroughPosition;
+    private boolean hasSkippedLaterResults;
 
     // The entries that linkChecks will attach to their decisions.
     private final List<Decision> unattachedDecisions = new ArrayList<>();
@@ -119,13 +125,35 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         decidedChecks.clear();
     }
 
-    /** Applies other replicas' reads and outcomes. The caller drains the graph. */
-    void addResults(ByteReader records) {
-        try {
-            ResultStream.decode(records, this);
-        } finally {
-            storeOutcomes();
+    /**
+     * Adds other replicas' reads and outcomes for the positions in (afterPosition, throughPosition], without advancing
+     * records or touching the history. {@link #completeResults}, or its parts, must follow before an id is checked.
+     */
+    void addResults(ByteReader records, long afterPosition, long throughPosition) {
+        resultsAfterPosition = afterPosition;
+        resultsThroughPosition = throughPosition;
+        hasSkippedLaterResults = false;
+        ResultStream.decode(
+                new ByteReader().wrap(records.getArray(), records.getOffset(), records.getRemaining()), this);
+    }
+
+    /** Returns whether the last {@link #addResults} met a position after its throughPosition. */
+    boolean hasSkippedLaterResults() {
+        return hasSkippedLaterResults;
+    }
+
+    void completeResults() {
+        storeOutcomes();
+        graph.drain();
+    }
+
+    /** A loop of its own overlaps the stores' cache misses. Other threads may only write new records meanwhile. */
+    void storeOutcomes() {
+        for (int item = 0; item < unstoredCount; item++) {
+            long packed = unstoredOutcomes[item];
+            history.setOutcome(packed >>> OUTCOME_BITS, (int) packed & ((1 << OUTCOME_BITS) - 1));
         }
+        unstoredCount = 0;
     }
 
     /** Links duplicate to its original, and returns false if that is already decided. */
@@ -164,6 +192,9 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
+        if (skipResult(position)) {
+            return;
+        }
         Decision decision = decidePassedOperation(position, outcome) ? null : graph.findDecision(position);
         if (decision != null && decision.originalPosition == 0) {
             graph.addOutcome(decision, outcome);
@@ -172,6 +203,9 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
+        if (skipResult(position)) {
+            return;
+        }
         Decision decision = graph.findDecision(position);
         if (decision != null && decision.originalPosition == 0) {
             graph.addRemoteReads(decision, bytes, offset, length);
@@ -180,6 +214,9 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
 
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
+        if (skipResult(position)) {
+            return;
+        }
         boolean decided = tightestRead >= 0 && decidePassedOperation(position, Outcome.COMMITTED);
         Decision decision = decided ? null : graph.findDecision(position);
         if (decision != null) {
@@ -196,6 +233,14 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
             failure = Math.min(failure, Decision.encodeFailure(checks.getRank(check), checks.reads[check]));
         }
         return failure;
+    }
+
+    private boolean skipResult(long position) {
+        if (position > resultsThroughPosition) {
+            hasSkippedLaterResults = true;
+            return true;
+        }
+        return position <= resultsAfterPosition;
     }
 
     private void addPassedOperation(Plan plan, int operation) {
@@ -220,21 +265,12 @@ final class Decider implements DependencyGraph.Listener, ResultStream.Handler {
         if (location == DependencyGraph.NO_LOCATION) {
             return false;
         }
-        unstoredOutcomes[unstoredCount++] = location << OUTCOME_BITS | outcome;
         if (unstoredCount == unstoredOutcomes.length) {
-            storeOutcomes();
+            unstoredOutcomes = Arrays.copyOf(unstoredOutcomes, 2 * unstoredCount);
         }
+        unstoredOutcomes[unstoredCount++] = location << OUTCOME_BITS | outcome;
         publishOutcome(position, outcome, 0, 0);
         return true;
-    }
-
-    /** A loop of its own overlaps the stores' cache misses. */
-    private void storeOutcomes() {
-        for (int item = 0; item < unstoredCount; item++) {
-            long packed = unstoredOutcomes[item];
-            history.setOutcome(packed >>> OUTCOME_BITS, (int) packed & ((1 << OUTCOME_BITS) - 1));
-        }
-        unstoredCount = 0;
     }
 
     private void decideGeneral(Plan plan, int operation, boolean enqueued) {

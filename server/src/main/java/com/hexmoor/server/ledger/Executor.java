@@ -2,7 +2,6 @@ package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.graph.ChainPublisher;
 import com.hexmoor.server.graph.Decision;
@@ -91,29 +90,37 @@ final class Executor {
         return runner.idCheckers[0].findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
     }
 
-    /** Executes the items of a slice that starts at the cursor. */
-    void executeSlice(ByteReader items, LogCursor end) {
+    /**
+     * Executes the items of a slice that starts at the cursor, and applies the results that follow it. Those for earlier
+     * slices are applied first, which narrows the bounds that this slice's checks see.
+     */
+    void executeSlice(ByteReader items, LogCursor end, ByteReader results) {
+        long startPosition = cursor.position();
         startInput(items.getArray(), false);
+        var parser = new SliceParser(items, startPosition, input, history);
         if (canUseWorkers()
                 && selector.prefersWorkers()
                 && items.getRemaining() / TYPICAL_ITEM_BYTES >= parallelThreshold) {
-            pipeline.wakeWorkers();
+            // Neither job can be split, so they run side by side.
+            runtime.getWorkers().runAll(2, task -> {
+                if (task == 0) {
+                    decider.addResults(results, 0, startPosition);
+                } else {
+                    parser.parseBefore(nextHashPosition);
+                }
+            });
+        } else {
+            applyResults(results, 0, startPosition);
+            parser.parseBefore(nextHashPosition);
         }
-        long position = cursor.position();
-        long timeMillis = 0;
-        while (items.hasRemaining()) {
-            long positionDelta = readShortVarint(items);
-            if (positionDelta == 0) {
-                timeMillis = items.readVarint();
-            } else {
-                position += positionDelta;
-                hashAccountsIfDue(position);
-                int length = Math.clamp(readShortVarint(items), -1, Integer.MAX_VALUE);
-                int offset = items.skip(length);
-                input.addOperation(position, timeMillis, history.reserve(length), Outcome.UNDECIDED, offset, length);
-            }
+        while (parser.hasRemaining()) {
+            hashAccountsIfDue(parser.getNextPosition());
+            parser.parseBefore(nextHashPosition);
         }
         finishInput(end);
+        if (decider.hasSkippedLaterResults()) {
+            applyResults(results, startPosition, Long.MAX_VALUE);
+        }
     }
 
     /**
@@ -123,6 +130,7 @@ final class Executor {
      */
     void executeRecords(byte[] bytes, int offset, int length, long ownLocation) {
         startInput(bytes, ownLocation >= 0);
+        input.acquireLines();
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
             next = record.parse(bytes, start);
@@ -148,8 +156,7 @@ final class Executor {
 
     /** Applies other replicas' reads and outcomes. */
     void applyResults(ByteReader results) {
-        decider.addResults(results);
-        graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
+        applyResults(results, 0, Long.MAX_VALUE);
     }
 
     /** Completes the unpublished results with the new reads and, under deferred reads, the new chain links. */
@@ -195,10 +202,13 @@ final class Executor {
         graph.drain();
     }
 
-    /** Each item's offset depends on these values, so a predicted branch is faster than the reader's arithmetic. */
-    private static long readShortVarint(ByteReader in) {
-        int first = in.readByte();
-        return first < 0x80 ? first : in.readVarint() << 7 | (first & 0x7F);
+    private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
+        try {
+            decider.addResults(results, afterPosition, throughPosition);
+        } finally {
+            decider.storeOutcomes();
+        }
+        graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
     }
 
     private boolean canUseWorkers() {
@@ -247,6 +257,8 @@ final class Executor {
                 runner.runInput();
             }
             input.count = 0;
+        } else {
+            decider.completeResults();
         }
     }
 

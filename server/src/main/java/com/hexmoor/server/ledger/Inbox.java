@@ -98,6 +98,12 @@ final class Inbox {
         return item;
     }
 
+    /** Removes and returns the results at the head. Returns an empty reader if the head is another item or absent. */
+    ByteReader pollResults() {
+        Item head = scannedItems.isEmpty() ? newerItems.peek() : scannedItems.peek();
+        return head instanceof ResultsItem ? ((ResultsItem) remove()).results() : new ByteReader();
+    }
+
     /**
      * Returns the oldest results that it has not returned before, or null. Results at the head leave the inbox. Any
      * others also keep their turn, because they may refer to the slices ahead of them.

@@ -152,6 +152,8 @@ final class Plan extends Padded {
     /** Loads what adding the REMOTE operations to the graph reads. The caller must consume the result. */
     long loadRemoteOperations() {
         long sum = CacheLines.load(routes, 0, operationCount)
+                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount)
+                + CacheLines.load(input.locations, firstIndex, firstIndex + operationCount)
                 + CacheLines.load(packedParticipants, 0, operationCount)
                 + CacheLines.load(descriptors, 0, operationCount)
                 + CacheLines.load(checkStarts, 0, operationCount)

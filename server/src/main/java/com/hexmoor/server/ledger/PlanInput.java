@@ -1,10 +1,11 @@
 package com.hexmoor.server.ledger;
 
 import com.hexmoor.server.runtime.CacheLines;
+import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 
 /** The undecoded operations of one input. */
-final class PlanInput {
+final class PlanInput extends Padded {
     byte[] bytes = new byte[0];
 
     /** Whether the records are being replayed from this replica's history. */
@@ -18,14 +19,18 @@ final class PlanInput {
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
 
-    /** Takes the cache lines of the first operationCount operations back from the workers. The input must be empty. */
-    void acquireLines(int operationCount) {
-        Arrays.fill(positions, 0, operationCount, 0);
-        Arrays.fill(timesMillis, 0, operationCount, 0);
-        Arrays.fill(locations, 0, operationCount, 0);
-        Arrays.fill(knownOutcomes, 0, operationCount, 0);
-        Arrays.fill(payloadOffsets, 0, operationCount, 0);
-        Arrays.fill(payloadLengths, 0, operationCount, 0);
+    /** The number of operations whose cache lines the workers hold. */
+    int sharedCount;
+
+    /** Takes the previous operations' cache lines back from the workers. The input must be empty. */
+    void acquireLines() {
+        Arrays.fill(positions, 0, sharedCount, 0);
+        Arrays.fill(timesMillis, 0, sharedCount, 0);
+        Arrays.fill(locations, 0, sharedCount, 0);
+        Arrays.fill(knownOutcomes, 0, sharedCount, 0);
+        Arrays.fill(payloadOffsets, 0, sharedCount, 0);
+        Arrays.fill(payloadLengths, 0, sharedCount, 0);
+        sharedCount = 0;
     }
 
     /** Loads a range of operations with their payloads. The caller must consume the result. */

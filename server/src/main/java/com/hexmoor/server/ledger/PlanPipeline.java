@@ -96,6 +96,9 @@ final class PlanPipeline {
     private @Nullable Round deciding;
     private boolean isProvable;
 
+    /** The first step has only a round to decode, so its other tasks complete the results that precede the input. */
+    private boolean isFirstStep;
+
     /** A parallelThreshold below the size of a plan shortens the plans, so that small inputs fill the pipeline too. */
     PlanPipeline(PlanRunner runner, WorkerPool workers, Supplier<Plan> createPlan, int parallelThreshold) {
         planOperationCount = Math.clamp(parallelThreshold, 1, MAX_PLAN_OPERATIONS);
@@ -107,21 +110,21 @@ final class PlanPipeline {
         Arrays.setAll(rounds, index -> new Round(runner, createPlan));
     }
 
-    /** Lets parked workers wake up while the caller prepares an input. */
-    void wakeWorkers() {
-        workers.runAll(shards.length, _ -> {});
-    }
-
     /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
     void runInput(int minEntryCount) {
         int roundCount = Math.ceilDiv(input.count, planOperationCount * shards.length);
+        decider.graph.updateReadyDecisions();
         for (int step = 0; step < roundCount || proving != null || applying != null; step++) {
             decoding = step < roundCount ? startRound(step, roundCount) : null;
+            isFirstStep = step == 0;
             workers.runAll(shards.length * tasks.size(), this::runTask);
+            if (isFirstStep) {
+                decider.graph.drain();
+            }
             advanceRounds(minEntryCount);
         }
         settleAppliedRounds(minEntryCount);
-        input.acquireLines(input.count);
+        input.sharedCount = input.count;
     }
 
     private Round startRound(int index, long roundCount) {
@@ -166,10 +169,15 @@ final class PlanPipeline {
     private void runDecideTask(int worker) {
         if (deciding != null && worker == 0) {
             decideRound(deciding);
+        } else if (isFirstStep && worker == 0) {
+            decider.storeOutcomes();
         }
     }
 
     private void runShardTask(int shard) {
+        if (isFirstStep) {
+            shards[shard].queues.resolveDecidedEntries();
+        }
         if (applying != null) {
             for (Plan plan : applying.plans) {
                 applyChecks(plan, shard);

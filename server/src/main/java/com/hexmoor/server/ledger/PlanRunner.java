@@ -29,6 +29,7 @@ final class PlanRunner {
     }
 
     void runInput() {
+        decider.completeResults();
         Plan plan = inlineResults.plan;
         for (int start = 0; start < input.count; start += PLAN_OPERATIONS) {
             preparePlan(plan, start, Math.min(PLAN_OPERATIONS, input.count - start));

@@ -253,7 +253,9 @@ final class Replica implements ReplicaView {
         switch (item) {
             case Inbox.SliceItem slice -> {
                 executor.decider.repairNanos = slice.live() ? nowNanos + OutcomeRepair.DELAY_NANOS : 0;
-                executor.executeSlice(slice.items(), slice.end());
+                ByteReader results = inbox.pollResults();
+                executor.executeSlice(slice.items(), slice.end(), results);
+                return slice.getByteCount() + results.getRemaining();
             }
             case Inbox.HistoryItem records -> {
                 executor.decider.repairNanos = nowNanos;

@@ -11,6 +11,18 @@ class InboxTest {
     private final Inbox inbox = new Inbox();
 
     @Test
+    void pollsOnlyResultsAtTheHead() {
+        inbox.addSlice(LogCursor.START, LogCursor.START, new ByteReader(new byte[] {9}), true);
+        inbox.addResults(new ByteReader(new byte[] {1}));
+
+        assertThat(inbox.pollResults().hasRemaining()).isFalse();
+        assertThat(inbox.remove()).isInstanceOf(Inbox.SliceItem.class);
+        assertThat(inbox.pollResults().readByte()).isEqualTo(1);
+        assertThat(inbox.pollResults().hasRemaining()).isFalse();
+        assertThat(inbox.getByteCount()).isZero();
+    }
+
+    @Test
     void earlyResultsKeepTheirTurnOnlyBehindOtherInput() {
         inbox.addResults(new ByteReader(new byte[] {1}));
         inbox.addSlice(LogCursor.START, LogCursor.START, new ByteReader(new byte[0]), true);

@@ -1,0 +1,64 @@
+package com.hexmoor.server.ledger;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.storage.History;
+
+/** Splits a slice into the operations of an input, and reserves their records in the history. */
+final class SliceParser {
+    private final ByteReader items;
+    private final PlanInput input;
+    private final History history;
+    private long position;
+    private long timeMillis;
+
+    SliceParser(ByteReader items, long startPosition, PlanInput input, History history) {
+        this.items = items;
+        this.input = input;
+        this.history = history;
+        position = startPosition;
+    }
+
+    boolean hasRemaining() {
+        return items.hasRemaining();
+    }
+
+    /** Returns the position of the operation at which {@link #parseBefore} has stopped. */
+    long getNextPosition() {
+        return position
+                + new ByteReader()
+                        .wrap(input.bytes, items.getOffset(), items.getRemaining())
+                        .readVarint();
+    }
+
+    /** Adds the operations before limitPosition to the empty input. It may run on a worker. */
+    void parseBefore(long limitPosition) {
+        input.acquireLines();
+        // A reader of this thread's own shares no cache line with another thread's.
+        var in = new ByteReader().wrap(input.bytes, items.getOffset(), items.getRemaining());
+        long lastPosition = position;
+        int itemOffset = in.getOffset();
+        for (; in.hasRemaining(); itemOffset = in.getOffset()) {
+            long positionDelta = readShortVarint(in);
+            if (positionDelta == 0) {
+                timeMillis = in.readVarint();
+            } else if (lastPosition + positionDelta < limitPosition) {
+                lastPosition += positionDelta;
+                int length = Math.clamp(readShortVarint(in), -1, Integer.MAX_VALUE);
+                int offset = in.skip(length);
+                input.addOperation(
+                        lastPosition, timeMillis, history.reserve(length), Outcome.UNDECIDED, offset, length);
+            } else {
+                break;
+            }
+        }
+        position = lastPosition;
+        items.skip(itemOffset - items.getOffset());
+    }
+
+    /** Each item's offset depends on these values, so a predicted branch is faster than the reader's arithmetic. */
+    private static long readShortVarint(ByteReader in) {
+        int first = in.readByte();
+        return first < 0x80 ? first : in.readVarint() << 7 | (first & 0x7F);
+    }
+}
