@@ -37,9 +37,6 @@ final class PlanPipeline {
      */
     private static final int REALLOCATION_USES = 64;
 
-    /** The graph is drained within an input once more than this share of a round's operations widens its bounds. */
-    private static final int UNPROVEN_SHARE_DIVISOR = 16;
-
     /** Consecutive operations, in one plan for each worker. */
     private static final class Round {
         final Plan[] plans;
@@ -63,14 +60,6 @@ final class PlanPipeline {
                 }
             }
             return true;
-        }
-
-        boolean hasManyUnproven() {
-            int unprovenCount = 0;
-            for (PlanResults planResults : results) {
-                unprovenCount += planResults.unprovenCount;
-            }
-            return unprovenCount * UNPROVEN_SHARE_DIVISOR > operationCount;
         }
     }
 
@@ -145,7 +134,7 @@ final class PlanPipeline {
                 runner.runInOrder(planResults);
             }
             applying = null;
-        } else if (deciding != null && (input.inHistory || deciding.hasManyUnproven())) {
+        } else if (deciding != null && input.inHistory) {
             // A replay stores outcomes in old records, which must not coincide with the id check's reads.
             settleAppliedRounds(minEntryCount);
         }

@@ -21,9 +21,6 @@ final class PlanResults extends Padded {
 
     int remainingCount;
 
-    /** The number of operations whose route is GENERAL. */
-    int unprovenCount;
-
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
@@ -53,7 +50,6 @@ final class PlanResults extends Padded {
         }
         long hash = 0;
         int count = 0;
-        unprovenCount = 0;
         for (int operation = 0; operation < plan.operationCount; operation++) {
             long position = plan.getPosition(operation);
             byte route = plan.routes[operation];
@@ -67,8 +63,6 @@ final class PlanResults extends Padded {
                 remainingOperations[count++] = operation;
                 if (route == Plan.REMOTE) {
                     out.addPassed(position, plan.getIdRank(operation), findTightestRead(plan, operation));
-                } else if (route == Plan.GENERAL) {
-                    unprovenCount++;
                 }
             }
         }
