@@ -32,6 +32,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     /** Above this many undecided operations, those outside the window are forgotten even while some are decided. */
     private static final int MAX_RETAINED_DECISIONS = 65_536;
 
+    /** A batch gets layouts if the graph holds at least one decision for this many of its operations. */
+    private static final int OPERATIONS_PER_DECISION = 8;
+
     final DependencyGraph graph;
 
     /** The multi-ledger outcomes that this zone found, for the other relays. */
@@ -81,6 +84,12 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         floorPosition = window.getHead().position();
     }
 
+    /** Returns whether enough operations enter the graph to repay the slicer's work on a {@link CheckLayout} of each. */
+    boolean needsLayouts(Batch batch) {
+        return (long) graph.getUndecidedCount() * OPERATIONS_PER_DECISION
+                >= batch.end().position() - batch.start().position();
+    }
+
     /** Adding ringBase to an offset in the batch's array gives its ring offset in the window. */
     void addBatch(Batch batch, SlicedBatch sliced, long ringBase) {
         floorPosition = Math.max(floorPosition, batch.end().position() - states.length);
@@ -98,8 +107,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         for (int index = 0; index < operations.size(); index += 3) {
             position = operations.getLong(index);
             if (position > floorPosition) {
-                int merge =
-                        merges.start(position, ringBase + operations.getLong(index + 1), operations.getLong(index + 2));
+                long location = operations.getLong(index + 1);
+                location += CheckLayout.isLayout(location) ? 0 : ringBase;
+                int merge = merges.start(position, location, operations.getLong(index + 2));
                 states[(int) position & mask] = IN_GRAPH - 1 - merge;
             }
         }
@@ -181,7 +191,7 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
             }
         } else if (state < 0) {
             Decision decision = getOrCreateDecision(position);
-            if (decodeOperation(decision.location)) {
+            if (loadChecks(decision)) {
                 addPassedReads(decision, participantIndex);
             }
         }
@@ -191,7 +201,9 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
         if (findOutcome(position) == Outcome.UNDECIDED) {
             Decision decision = getOrCreateDecision(position);
-            addParticipant(decision, ledger);
+            if (decision.location == ReadMerges.FORGOTTEN) {
+                addParticipant(decision, ledger);
+            }
             addReads(decision, ledger, bytes, offset, length);
         }
     }
@@ -264,29 +276,26 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
     }
 
     private void addReads(Decision decision, int ledger, byte[] bytes, int offset, int length) {
+        boolean hasFailure = false;
+        reader.wrap(bytes, offset, length);
+        while (evaluates && reader.hasRemaining()) {
+            int rank = reader.readByte();
+            long read = reader.readSignedVarint();
+            hasFailure |= LegRead.isFailure(read);
+            // Unlike addRemoteReads, this visits the decision's entries only once it is complete or has failed.
+            graph.addOwnRead(decision, rank, read);
+        }
         // With evaluation on, the outcome follows, and only a failure is worth knowing sooner: it releases bounds.
-        if (!evaluates || hasFailure(reader.wrap(bytes, offset, length))) {
+        if (!evaluates || hasFailure) {
             feeds.forward(
                     decision.position,
                     participants,
                     decision.copyParticipants(participants),
                     results -> results.addReads(decision.position, ledger, bytes, offset, length));
         }
-        if (evaluates) {
-            graph.addRemoteReads(decision, bytes, offset, length);
-        }
     }
 
-    private static boolean hasFailure(ByteReader reads) {
-        boolean failed = false;
-        while (reads.hasRemaining()) {
-            reads.readByte();
-            failed |= LegRead.isFailure(reads.readSignedVarint());
-        }
-        return failed;
-    }
-
-    /** Expands the short form of a participant's reads, by the checks that the decoded operation has on its ledger. */
+    /** Expands the short form of a participant's reads, by the checks that the loaded operation has on its ledger. */
     private void addPassedReads(Decision decision, int participantIndex) {
         int ledger = operation.participants[participantIndex];
         expandedReads.clear().writeByte(participantIndex).writeSignedVarint(LegRead.PASSED);
@@ -315,9 +324,10 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         }
         decision = graph.createDecision(position);
         int merge = IN_GRAPH - 1 - state;
-        decision.location = state < IN_GRAPH ? merges.findRingOffset(merge, position) : ReadMerges.FORGOTTEN;
-        if (decodeOperation(decision.location)) {
-            decision.setParticipants(operation.participants, operation.participantCount);
+        int participantCount = state < IN_GRAPH ? findParticipants(position, merge) : 0;
+        decision.setParticipants(participants, participantCount);
+        decision.location = participantCount > 0 ? merges.findLocation(merge, position) : ReadMerges.FORGOTTEN;
+        if (loadChecks(decision)) {
             decision.setShape(OperationCodec.getShape(operation));
             for (int passed = merges.getPassedParticipants(merge); passed != 0; passed &= passed - 1) {
                 addPassedReads(decision, Integer.numberOfTrailingZeros(passed));
@@ -331,20 +341,28 @@ final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler,
         if (merges.isCompact(merge, position)) {
             return merges.copyParticipants(merge, participants);
         }
-        if (!decodeOperation(merges.findRingOffset(merge, position))) {
+        if (!decodeOperation(merges.findLocation(merge, position))) {
             return 0;
         }
         System.arraycopy(operation.participants, 0, participants, 0, operation.participantCount);
         return operation.participantCount;
     }
 
+    /** Fills operation with at least decision's participants and its checks' ledgers; false if they are forgotten. */
+    private boolean loadChecks(Decision decision) {
+        if (!CheckLayout.isLayout(decision.location)) {
+            return decodeOperation(decision.location);
+        }
+        operation.participantCount = decision.copyParticipants(operation.participants);
+        CheckLayout.unpack(decision.location, operation);
+        return true;
+    }
+
     private boolean decodeOperation(long ringOffset) {
         if (!window.findBytes(ringOffset, reader)) {
             return false;
         }
-        reader.readVarint();
-        reader.readVarint();
-        OperationCodec.decode(reader, operation);
+        Batch.decodeRecord(reader, operation);
         return true;
     }
 

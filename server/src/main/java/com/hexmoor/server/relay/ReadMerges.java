@@ -5,11 +5,14 @@ package com.hexmoor.server.relay;
  * more than this, so they never enter the relay's graph.
  */
 final class ReadMerges {
-    /** The ring offset of an operation whose entry has been reused. */
+    /** The location of an operation whose entry has been reused. */
     static final long FORGOTTEN = -1;
 
     private static final int POSITION = 0;
-    private static final int RING_OFFSET = 1;
+
+    /** The ring offset of the operation's record; in a compact merge, it may be a {@link CheckLayout} instead. */
+    private static final int LOCATION = 1;
+
     private static final int LEDGERS = 2;
 
     /** The tightest read above the bit set of the participants that have passed. */
@@ -40,11 +43,11 @@ final class ReadMerges {
     }
 
     /** Starts the merge of an operation, reusing the oldest entry, and returns its handle. */
-    int start(long position, long ringOffset, long packedLedgers) {
+    int start(long position, long location, long packedLedgers) {
         int merge = nextMerge;
         nextMerge = merge + ENTRY_LONGS == entries.length ? 0 : merge + ENTRY_LONGS;
         entries[merge + POSITION] = position;
-        entries[merge + RING_OFFSET] = ringOffset;
+        entries[merge + LOCATION] = location;
         entries[merge + LEDGERS] = packedLedgers;
         entries[merge + READS] = MAX_READ << 8;
         return merge;
@@ -55,8 +58,8 @@ final class ReadMerges {
         return entries[merge + POSITION] == position && entries[merge + LEDGERS] != 0;
     }
 
-    long findRingOffset(int merge, long position) {
-        return entries[merge + POSITION] == position ? entries[merge + RING_OFFSET] : FORGOTTEN;
+    long findLocation(int merge, long position) {
+        return entries[merge + POSITION] == position ? entries[merge + LOCATION] : FORGOTTEN;
     }
 
     /** Adds a participant's reads to a compact merge, and returns whether every participant's are now in. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.wire.Batch;
@@ -13,7 +14,7 @@ import org.agrona.collections.LongArrayList;
  * thread, and the node thread copies whole runs. Instances are reused.
  */
 final class SlicedBatch {
-    /** The values of each multi-ledger operation: position, offset in the batch's array, and packed ledgers. */
+    /** The values of each multi-ledger operation: position, layout or offset in the batch's array, and packed ledgers. */
     final LongArrayList multiLedgerOperations = new LongArrayList();
 
     /** The ledgers that have operations. */
@@ -25,6 +26,9 @@ final class SlicedBatch {
     private final long[] firstPositions;
     private final long[] lastPositions;
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private final ByteReader reader = new ByteReader();
+    private final Operation operation = new Operation();
+    private boolean packsLayouts;
 
     SlicedBatch(int ledgerCount) {
         runs = new ByteWriter[ledgerCount];
@@ -33,7 +37,9 @@ final class SlicedBatch {
         lastPositions = new long[ledgerCount];
     }
 
-    void split(Batch batch) {
+    /** packsLayouts also decodes the multi-ledger operations, to give each a {@link CheckLayout} if it fits. */
+    void split(Batch batch, boolean packsLayouts) {
+        this.packsLayouts = packsLayouts;
         ledgers.forEachInt(ledger -> runs[ledger].clear());
         ledgers.clear();
         multiLedgerOperations.clear();
@@ -59,9 +65,15 @@ final class SlicedBatch {
             lastPositions[ledger] = position;
         }
         if (participantCount > 1) {
+            long packedLedgers = ReadMerges.packLedgers(participants, participantCount);
+            long layout = CheckLayout.NOT_PACKED;
+            if (packsLayouts && packedLedgers != 0) {
+                Batch.decodeRecord(reader.wrap(bytes, offset, length), operation);
+                layout = CheckLayout.pack(operation);
+            }
             multiLedgerOperations.addLong(position);
-            multiLedgerOperations.addLong(offset);
-            multiLedgerOperations.addLong(ReadMerges.packLedgers(participants, participantCount));
+            multiLedgerOperations.addLong(layout == CheckLayout.NOT_PACKED ? offset : layout);
+            multiLedgerOperations.addLong(packedLedgers);
         }
     }
 }

@@ -78,10 +78,11 @@ final class Zone {
         receivedCursor = batch.end();
         long ringOffset = window.reserve(byteCount, nowNanos);
         SlicedBatch sliced = spareBatches.isEmpty() ? new SlicedBatch(monitors.size()) : spareBatches.removeLast();
+        boolean packsLayouts = evaluator.needsLayouts(batch);
         slicer.execute(
                 () -> {
                     window.copyBytes(ringOffset, bytes, offset, byteCount);
-                    sliced.split(batch);
+                    sliced.split(batch, packsLayouts);
                 },
                 () -> {
                     if (!closed) {

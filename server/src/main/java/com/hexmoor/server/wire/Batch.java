@@ -3,6 +3,8 @@ package com.hexmoor.server.wire;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,6 +44,13 @@ public record Batch(LogCursor start, LogCursor end, long timeMillis, List<Chunk>
         end.encode(out);
         out.writeVarint(timeMillis).writeVarint(chunks.size());
         chunks.forEach(chunk -> chunk.encode(out));
+    }
+
+    /** Decodes the operation of the record at in's offset. */
+    public static void decodeRecord(ByteReader in, Operation operation) {
+        in.readVarint();
+        in.readVarint();
+        OperationCodec.decode(in, operation);
     }
 
     public static Batch decode(ByteReader in) {

@@ -19,18 +19,22 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every transfer debits account 1 of ledger 0 (leg 0) and account 1 of ledger 1 (leg 2). */
 class EvaluatorTest {
     private static final int WINDOW = 16;
+    private static final int RING_BYTES = 4096;
     private static final int FAILED_ON_FIRST = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0);
     private static final int FAILED_ON_SECOND = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 2);
 
     private final ResultStream stream = new ResultStream();
     private final ReplicaPeer first = createReplica(0);
     private final ReplicaPeer second = createReplica(1);
-    private final BatchWindow window = new BatchWindow(LogCursor.START, 4096);
+    private final BatchWindow window = new BatchWindow(LogCursor.START, RING_BYTES);
     private Evaluator evaluator = createEvaluator(true);
+    private boolean packsLayouts;
     private long head;
 
     @Test
@@ -111,8 +115,10 @@ class EvaluatorTest {
         assertThat(getOutcomes(1, 1)).containsExactly(Outcome.COMMITTED);
     }
 
-    @Test
-    void passingReadsCombineWithChainsInEitherOrder() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passingReadsCombineWithChainsInEitherOrder(boolean packsLayouts) {
+        this.packsLayouts = packsLayouts;
         sliceTransfers(2);
         stream.addPassed(1, 0, 32);
         publish(first);
@@ -122,6 +128,19 @@ class EvaluatorTest {
         stream.addPassed(2, 0, 32);
         publish(first);
         assertThat(getOutcomes(1, 2)).containsExactly(Outcome.COMMITTED, FAILED_ON_SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyLayoutDecidesTransferWhoseRecordIsOverwritten(boolean packsLayouts) {
+        this.packsLayouts = packsLayouts;
+        sliceTransfers(1);
+        window.reserve(RING_BYTES, 0);
+        addLink(1, 1, 10, 11, false);
+        publish(second);
+        stream.addPassed(1, 0, 32);
+        publish(first);
+        assertThat(getOutcomes(1, 1)).containsExactly(packsLayouts ? FAILED_ON_SECOND : Outcome.UNDECIDED);
     }
 
     @Test
@@ -189,7 +208,7 @@ class EvaluatorTest {
         long ringOffset = window.reserve(records.getLength(), 0);
         window.copyBytes(ringOffset, records.getArray(), 0, records.getLength());
         var sliced = new SlicedBatch(2);
-        sliced.split(batch);
+        sliced.split(batch, packsLayouts);
         evaluator.addBatch(batch, sliced, ringOffset);
         head += count;
     }
