@@ -28,10 +28,13 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private static final Refusal HELD = new Refusal(
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
+    private static final Refusal BACKLOGGED =
+            new Refusal(ResultCode.OVERLOADED, "the client submits more than its connection carries");
     private static final Refusal CLOSED = new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "the client is closed");
 
     private final GatewayConnector connector;
     private final PendingCalls calls;
+    private final SendQueue queue;
     private final LongSupplier clock;
     private final boolean retryRefusals;
     private final RetrySchedule connectSchedule;
@@ -52,13 +55,15 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             String token,
             ClientOptions options,
             int firstGateway,
+            int windowBytes,
             MemoryBudget budget,
             LongSupplier clock) {
         calls = new PendingCalls(budget);
         this.clock = clock;
         retryRefusals = options.retryRefusals();
         connectSchedule = new RetrySchedule(clock.getAsLong(), options.timeout().toNanos());
-        connector = new GatewayConnector(transport, token, options, firstGateway, this);
+        connector = new GatewayConnector(transport, token, options, firstGateway, windowBytes, this);
+        queue = new SendQueue(connector);
     }
 
     CompletableFuture<Void> getFirstConnection() {
@@ -86,22 +91,23 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             startRound(true);
             rounds.resetBackoff();
         }
-        long id = calls.addBatch(batch);
+        calls.addCall(batch);
         if (connector.isConnected() && !rounds.isAwaitingGateway()) {
-            batch.sendUnsent(id, nowNanos, connector::send);
+            queue.addCall(batch);
         }
     }
 
     void addRequest(PendingRequest request) {
         nowNanos = clock.getAsLong();
-        long id = calls.addRequest(request);
+        calls.addCall(request);
         if (connector.isConnected()) {
-            request.sendAttempt(id, nowNanos, connector::send);
+            queue.addCall(request);
         }
     }
 
     /** Ends a burst of added calls or received frames. */
     void flush() {
+        queue.sendCalls(nowNanos);
         if (hasPendingCalls()) {
             connector.connectIfDue();
             connector.flush();
@@ -112,12 +118,16 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     void onTick() {
         nowNanos = clock.getAsLong();
         expireCalls();
+        calls.compactBatches();
+        queue.shedOverdueCalls(nowNanos, retryRefusals, call -> calls.failUnsent(call, BACKLOGGED));
         if (hasPendingCalls()) {
             disconnectIfStalled();
             connector.onTick();
-            startRound(false);
-            sendWaitingRequests();
+            if (!queue.isResending()) {
+                startRound(false);
+            }
         }
+        queue.releaseDueRequests(nowNanos);
         flush();
     }
 
@@ -136,8 +146,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (welcome.ledgers().size() > ledgers.getCodes().size()) {
             ledgers = new LedgerCodes(welcome.ledgers());
         }
-        sendWaitingOperations();
-        sendWaitingRequests();
+        queue.addResends(calls.streamUnsentBatches());
+        calls.getRequests().forEach(queue::addDelayedRequest);
+        queue.releaseDueRequests(nowNanos);
         flush();
         firstConnection.complete(null);
     }
@@ -145,6 +156,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     @Override
     public void onDisconnected() {
         rounds.finishRound();
+        queue.clear();
         calls.abandonAttempts();
         flush();
     }
@@ -169,15 +181,16 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         } else if (type == FrameType.RESUMED) {
             rounds.finishRound();
             disconnectIfStalled();
-            sendWaitingOperations();
+            if (connector.isConnected()) {
+                queue.addResends(calls.streamUnsentBatches());
+            }
         }
         flush();
     }
 
     @Override
     public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
-        long batchId = operationNumber >>> PendingBatch.INDEX_BITS;
-        PendingBatch batch = calls.findBatch(batchId);
+        PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         if (batch != null && index >= 0) {
             recordProgress(position);
@@ -186,19 +199,18 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
                 rounds.resetBackoff();
             }
             batch.completeWithOutcome(index, outcome, position, timeMillis);
-            calls.settleBatch(batchId, batch);
+            calls.settleBatch(batch);
         }
     }
 
     @Override
     public void onError(long operationNumber, ErrorCode code, String message) {
-        long batchId = operationNumber >>> PendingBatch.INDEX_BITS;
-        PendingBatch batch = calls.findBatch(batchId);
+        PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         boolean isRetried = false;
         if (batch != null && index >= 0) {
             isRetried = batch.handleRefusal(index, recordRefusal(code, message), retryRefusals, nowNanos);
-            calls.settleBatch(batchId, batch);
+            calls.settleBatch(batch);
         }
         // The gateway has set a fence even if this operation is not retried.
         if (isRetried || (retryRefusals && code.isRetryable() && code != ErrorCode.TIMEOUT)) {
@@ -217,12 +229,14 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             request.latestRefusal = refusal;
             boolean canRetry =
                     retryRefusals && request.isIdempotent() && refusal.code().isRetryable();
-            if (!canRetry || !request.schedule.scheduleRetry(nowNanos)) {
-                calls.failRequest(frame.requestId(), refusal);
+            if (canRetry && request.schedule.scheduleRetry(nowNanos)) {
+                queue.addDelayedRequest(request);
+            } else {
+                calls.failRequest(request, refusal);
             }
         } else {
             recordProgress(ReplyMapper.getPosition(frame.reply()));
-            calls.completeRequest(frame.requestId(), frame.reply());
+            calls.completeRequest(request, frame.reply());
         }
     }
 
@@ -262,19 +276,8 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private void startRound(boolean ignoresBackoff) {
         if (rounds.startRound(nowNanos, ignoresBackoff)) {
+            queue.removeBatches();
             connector.send(new ByteWriter(1).writeByte(FrameType.RESUME));
-        }
-    }
-
-    private void sendWaitingOperations() {
-        if (connector.isConnected()) {
-            calls.sendWaitingOperations(nowNanos, connector::send);
-        }
-    }
-
-    private void sendWaitingRequests() {
-        if (connector.isConnected()) {
-            calls.sendWaitingRequests(nowNanos, connector::send);
         }
     }
 

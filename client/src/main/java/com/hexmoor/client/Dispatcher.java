@@ -38,7 +38,8 @@ final class Dispatcher {
                 ? ThreadLocalRandom.current().nextInt()
                 : options.preferredGateway();
         budget = new MemoryBudget(options.maxPendingBytes());
-        session = new ClientSession(transport, token, options, firstGateway, budget, System::nanoTime);
+        session = new ClientSession(
+                transport, token, options, firstGateway, SendWindow.DEFAULT_BYTES, budget, System::nanoTime);
     }
 
     ClientSession getSession() {

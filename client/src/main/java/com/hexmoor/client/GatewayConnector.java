@@ -35,6 +35,7 @@ final class GatewayConnector {
     private final Handler handler;
     private final int gatewayCount;
     private final int failoverTicks;
+    private final int windowBytes;
     private final List<Attempt> handshakes = new ArrayList<>();
     /** The failures by gateway index since the last success or the last complete round. */
     private final Map<Integer, Refusal> failures = new HashMap<>();
@@ -58,7 +59,13 @@ final class GatewayConnector {
     }
 
     GatewayConnector(
-            GatewayTransport transport, String token, ClientOptions options, int firstGateway, Handler handler) {
+            GatewayTransport transport,
+            String token,
+            ClientOptions options,
+            int firstGateway,
+            int windowBytes,
+            Handler handler) {
+        this.windowBytes = windowBytes;
         this.transport = transport;
         this.token = token;
         fencesRefusals = options.retryRefusals();
@@ -82,9 +89,16 @@ final class GatewayConnector {
         return latestFailure;
     }
 
+    boolean canSend() {
+        return current != null && !current.window.isFull();
+    }
+
     void send(ByteWriter frame) {
         if (current != null) {
             current.connection.send(frame);
+            if (current.window.addFrame(frame.getLength())) {
+                current.sendPing();
+            }
         }
     }
 
@@ -117,7 +131,7 @@ final class GatewayConnector {
         if (current != null) {
             int silentTicks = ++current.silentTicks;
             if (silentTicks == PING_TICKS) {
-                send(new ByteWriter(1).writeByte(FrameType.PING));
+                current.sendPing();
             } else if (silentTicks >= failoverTicks) {
                 disconnect("no answer for " + silentTicks * TICK_MILLIS + " ms");
             }
@@ -186,6 +200,7 @@ final class GatewayConnector {
     private final class Attempt implements GatewayTransport.Listener {
         final int gateway;
         final GatewayTransport.Connection connection;
+        final SendWindow window = new SendWindow(windowBytes);
         int silentTicks;
         private boolean isWelcomed;
         private boolean isClosed;
@@ -211,6 +226,9 @@ final class GatewayConnector {
                     Reply.Failure failure = Reply.Failure.decodeBody(frame);
                     handleFailure(this, ResultCode.fromError(failure.code()), failure.message());
                 } else if (isWelcomed) {
+                    if (type == FrameType.PONG) {
+                        window.onPong();
+                    }
                     handler.onFrame(type, frame);
                 } else if (type == FrameType.WELCOME) {
                     isWelcomed = true;
@@ -226,6 +244,11 @@ final class GatewayConnector {
             if (!isClosed) {
                 handleFailure(this, ResultCode.GATEWAY_UNAVAILABLE, reason);
             }
+        }
+
+        void sendPing() {
+            window.addPing();
+            connection.send(new ByteWriter(1).writeByte(FrameType.PING));
         }
 
         void closeConnection() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Operations that were submitted together, and the state of each. An operation's number on the wire is the batch's id
  * followed by its original index, in every attempt.
  */
-final class PendingBatch {
+final class PendingBatch extends PendingCall {
     static final int INDEX_BITS = 14;
     static final int MAX_BYTES = 1 << 20;
 
@@ -27,7 +27,6 @@ final class PendingBatch {
     private static final int DONE = 2;
     private static final int MAYBE_SEQUENCED = 4;
 
-    final RetrySchedule schedule;
     private final ResultListener listener;
     private OperationBatch operations;
     private byte[] states;
@@ -39,6 +38,8 @@ final class PendingBatch {
     private int remainingCount;
     private int inFlightCount;
     private long completedBytes;
+    private boolean hasUnknownAttempt;
+    private boolean isCompactionPending;
 
     /** Why an attempt got no outcome. */
     record Refusal(ResultCode code, String message) {
@@ -48,9 +49,9 @@ final class PendingBatch {
     }
 
     PendingBatch(OperationBatch operations, ResultListener listener, RetrySchedule schedule) {
+        super(schedule);
         this.operations = operations;
         this.listener = listener;
-        this.schedule = schedule;
         remainingCount = operations.getCount();
         states = new byte[remainingCount];
     }
@@ -67,8 +68,14 @@ final class PendingBatch {
         return refusals != null && refusals[index] != null;
     }
 
+    @Override
     boolean hasInFlight() {
         return inFlightCount > 0;
+    }
+
+    @Override
+    boolean mayHaveTakenEffect() {
+        return hasUnknownAttempt;
     }
 
     /** Returns the budgeted bytes of the operations that have completed since the last call. */
@@ -86,7 +93,8 @@ final class PendingBatch {
     }
 
     /** Sends the waiting operations in order: one frame for each run of consecutive numbers. */
-    void sendUnsent(long batchId, long nowNanos, Consumer<ByteWriter> send) {
+    @Override
+    void sendUnsent(long nowNanos, Consumer<ByteWriter> send) {
         int end = 0;
         while (hasUnsent()) {
             int start = end;
@@ -101,14 +109,16 @@ final class PendingBatch {
             }
             inFlightCount += end - start;
             var frame = new ByteWriter(SubmitFrame.MAX_HEADER_BYTES + operations.getByteCount(start, end));
-            SubmitFrame.writeHeader(frame, batchId << INDEX_BITS | firstIndex, schedule.getRemainingMillis(nowNanos));
+            SubmitFrame.writeHeader(frame, id << INDEX_BITS | firstIndex, schedule.getRemainingMillis(nowNanos));
             operations.writeItems(start, end, frame);
             send.accept(frame);
         }
     }
 
-    /** Makes the operations in flight wait for another connection. The lost one may have sequenced them. */
+    /** The lost connection may have sequenced the operations in flight. */
+    @Override
     void abandonAttempt() {
+        hasUnknownAttempt |= hasInFlight();
         for (int index = 0; inFlightCount > 0; index++) {
             if ((states[index] & IN_FLIGHT) != 0) {
                 states[index] = MAYBE_SEQUENCED;
@@ -131,6 +141,7 @@ final class PendingBatch {
         ResultCode code = refusal.code();
         if (code == ResultCode.TIMEOUT) {
             states[index] |= MAYBE_SEQUENCED;
+            hasUnknownAttempt = true;
         } else if (code == ResultCode.INVALID_TRANSFER || code == ResultCode.UNBALANCED_LEGS) {
             // These depend on the content alone, so every earlier attempt was refused too.
             states[index] &= ~MAYBE_SEQUENCED;
@@ -149,10 +160,9 @@ final class PendingBatch {
         return true;
     }
 
-    /** Completes every remaining operation with its latest refusal, or else with reason. */
-    void failRemaining(Refusal reason) {
-        abandonAttempt();
-        for (int index = 0; remainingCount > 0; index++) {
+    /** Completes every operation that is not in flight with its latest refusal, or else with reason. */
+    void failUnsent(Refusal reason) {
+        for (int index = 0; hasUnsent(); index++) {
             if (isUnsent(index)) {
                 Refusal latest = refusals == null ? null : refusals[index];
                 completeWithRefusal(index, latest == null ? reason : latest);
@@ -160,9 +170,18 @@ final class PendingBatch {
         }
     }
 
-    /** Drops the completed operations if they are most of the batch, so that one waiting transfer pins little memory. */
+    /** Returns true once most operations are complete, and not again before {@link #compact} has run. */
+    boolean requestCompaction() {
+        boolean isDue =
+                !isCompactionPending && states.length >= MIN_COMPACTION_COUNT && remainingCount <= states.length / 4;
+        isCompactionPending |= isDue;
+        return isDue;
+    }
+
+    /** Drops the completed operations, so that one waiting transfer pins little memory. */
     void compact() {
-        if (states.length < MIN_COMPACTION_COUNT || remainingCount > states.length / 4) {
+        isCompactionPending = false;
+        if (isDone()) {
             return;
         }
         var keptOperations = new OperationBatch(remainingCount, 0);

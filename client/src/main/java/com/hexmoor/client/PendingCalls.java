@@ -1,14 +1,16 @@
 package com.hexmoor.client;
 
 import com.hexmoor.client.PendingBatch.Refusal;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.model.ResultCode;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A session's unanswered batches and requests by id, with their deadlines and their share of the memory budget. */
@@ -24,6 +26,8 @@ final class PendingCalls {
     private final Map<Long, PendingBatch> batches = new LinkedHashMap<>();
 
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+    private final NavigableSet<PendingCall> callsByDeadline = new TreeSet<>(PendingCalls::compareDeadlines);
+    private final List<PendingBatch> compactableBatches = new ArrayList<>();
     private long lastId;
     private long completedBytes;
 
@@ -43,16 +47,14 @@ final class PendingCalls {
         return !batches.isEmpty();
     }
 
-    /** Returns the id of batch. */
-    long addBatch(PendingBatch batch) {
-        batches.put(++lastId, batch);
-        return lastId;
-    }
-
-    /** Returns the id of request. */
-    long addRequest(PendingRequest request) {
-        requests.put(++lastId, request);
-        return lastId;
+    void addCall(PendingCall call) {
+        call.id = ++lastId;
+        callsByDeadline.add(call);
+        if (call instanceof PendingBatch batch) {
+            batches.put(call.id, batch);
+        } else {
+            requests.put(call.id, (PendingRequest) call);
+        }
     }
 
     @Nullable
@@ -69,74 +71,82 @@ final class PendingCalls {
         return requests.get(id);
     }
 
-    void sendWaitingOperations(long nowNanos, Consumer<ByteWriter> send) {
-        batches.forEach((id, batch) -> batch.sendUnsent(id, nowNanos, send));
+    Stream<PendingBatch> streamUnsentBatches() {
+        return batches.values().stream().filter(PendingBatch::hasUnsent);
     }
 
-    void sendWaitingRequests(long nowNanos, Consumer<ByteWriter> send) {
-        requests.forEach((id, request) -> {
-            if (!request.isInFlight && request.schedule.isDue(nowNanos)) {
-                request.sendAttempt(id, nowNanos, send);
-            }
-        });
+    Collection<PendingRequest> getRequests() {
+        return requests.values();
     }
 
     /** Counts the operations of batch that have completed, and removes it after the last one. */
-    void settleBatch(long id, PendingBatch batch) {
+    void settleBatch(PendingBatch batch) {
         completedBytes += batch.takeCompletedBytes();
         if (batch.isDone()) {
-            batches.remove(id);
+            batches.remove(batch.id);
+            callsByDeadline.remove(batch);
             cachedBatchId = 0;
             cachedBatch = null;
+        } else if (batch.requestCompaction()) {
+            compactableBatches.add(batch);
         }
     }
 
-    void completeRequest(long id, Reply reply) {
-        removeRequest(id).complete(reply);
+    void completeRequest(PendingRequest request, Reply reply) {
+        removeRequest(request);
+        request.future.complete(reply);
     }
 
-    void failRequest(long id, Refusal reason) {
-        removeRequest(id).completeExceptionally(reason.createException());
+    void failRequest(PendingRequest request, Refusal reason) {
+        removeRequest(request);
+        request.future.completeExceptionally(reason.createException());
+    }
+
+    /** Fails the part of call that is neither in flight nor complete, with its latest refusal or else with reason. */
+    void failUnsent(PendingCall call, Refusal reason) {
+        if (call instanceof PendingBatch batch) {
+            batch.failUnsent(reason);
+            settleBatch(batch);
+        } else if (call instanceof PendingRequest request && !request.isInFlight && requests.containsKey(call.id)) {
+            failRequest(request, request.latestRefusal == null ? reason : request.latestRefusal);
+        }
     }
 
     /** Makes the calls in flight wait for another connection, and fails the requests that may not be repeated. */
     void abandonAttempts() {
         batches.values().forEach(PendingBatch::abandonAttempt);
-        for (var entry : List.copyOf(requests.entrySet())) {
-            PendingRequest request = entry.getValue();
+        for (PendingRequest request : List.copyOf(requests.values())) {
             if (request.isInFlight && !request.isIdempotent()) {
-                failRequest(entry.getKey(), CONNECTION_LOST);
+                failRequest(request, CONNECTION_LOST);
             }
-            request.isInFlight = false;
+            request.abandonAttempt();
         }
     }
 
     /** Fails the calls whose deadline has passed. unsentReason is for those that are neither in flight nor refused. */
     void expireCalls(long nowNanos, Refusal unsentReason) {
-        for (var entry : List.copyOf(batches.entrySet())) {
-            PendingBatch batch = entry.getValue();
-            if (batch.schedule.isExpired(nowNanos, batch.hasInFlight())) {
-                batch.failRemaining(batch.hasInFlight() ? NO_ANSWER : unsentReason);
-                settleBatch(entry.getKey(), batch);
-            } else {
-                batch.compact();
-            }
-        }
-        for (var entry : List.copyOf(requests.entrySet())) {
-            PendingRequest request = entry.getValue();
-            if (request.schedule.isExpired(nowNanos, request.isInFlight)) {
-                Refusal fallback = request.isInFlight ? NO_ANSWER : unsentReason;
-                failRequest(entry.getKey(), request.latestRefusal == null ? fallback : request.latestRefusal);
-            }
+        List<PendingCall> expiredCalls = callsByDeadline.stream()
+                .takeWhile(call -> call.schedule.isExpired(nowNanos, false))
+                .filter(call -> call.schedule.isExpired(nowNanos, call.hasInFlight()))
+                .toList();
+        for (PendingCall call : expiredCalls) {
+            Refusal reason = call.hasInFlight() ? NO_ANSWER : unsentReason;
+            call.abandonAttempt();
+            failUnsent(call, reason);
         }
     }
 
+    void compactBatches() {
+        compactableBatches.forEach(PendingBatch::compact);
+        compactableBatches.clear();
+    }
+
     void failAll(Refusal reason) {
-        for (var entry : List.copyOf(batches.entrySet())) {
-            entry.getValue().failRemaining(reason);
-            settleBatch(entry.getKey(), entry.getValue());
+        for (PendingBatch batch : List.copyOf(batches.values())) {
+            batch.abandonAttempt();
+            failUnsent(batch, reason);
         }
-        List.copyOf(requests.keySet()).forEach(id -> failRequest(id, reason));
+        List.copyOf(requests.values()).forEach(request -> failRequest(request, reason));
     }
 
     /** Returns the memory of the calls completed since the last release, so that a burst takes the lock once. */
@@ -147,12 +157,14 @@ final class PendingCalls {
         }
     }
 
-    private CompletableFuture<Reply> removeRequest(long id) {
-        PendingRequest request = requests.remove(id);
-        if (request == null) {
-            throw new IllegalStateException("request id=" + id + " is not pending");
-        }
+    private static int compareDeadlines(PendingCall first, PendingCall second) {
+        int order = first.schedule.compareDeadline(second.schedule);
+        return order != 0 ? order : Long.compare(first.id, second.id);
+    }
+
+    private void removeRequest(PendingRequest request) {
+        requests.remove(request.id);
+        callsByDeadline.remove(request);
         completedBytes += PendingRequest.getBudgetedBytes(request.request);
-        return request.future;
     }
 }

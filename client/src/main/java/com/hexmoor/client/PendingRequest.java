@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a token command that awaits its reply. */
-final class PendingRequest {
+final class PendingRequest extends PendingCall {
     private static final int OVERHEAD_BYTES = 512;
     private static final int ACCOUNT_KEY_BYTES = 64;
 
@@ -18,7 +18,6 @@ final class PendingRequest {
     private static final int FRAME_BYTES = 48;
 
     final Request request;
-    final RetrySchedule schedule;
     final CompletableFuture<Reply> future = new CompletableFuture<>();
     boolean isInFlight;
 
@@ -26,8 +25,8 @@ final class PendingRequest {
     Refusal latestRefusal;
 
     PendingRequest(Request request, RetrySchedule schedule) {
+        super(schedule);
         this.request = request;
-        this.schedule = schedule;
     }
 
     static long getBudgetedBytes(Request request) {
@@ -36,7 +35,26 @@ final class PendingRequest {
         return OVERHEAD_BYTES + (long) ACCOUNT_KEY_BYTES * keyCount;
     }
 
-    void sendAttempt(long id, long nowNanos, Consumer<ByteWriter> send) {
+    @Override
+    boolean hasInFlight() {
+        return isInFlight;
+    }
+
+    @Override
+    boolean mayHaveTakenEffect() {
+        return false;
+    }
+
+    @Override
+    void abandonAttempt() {
+        isInFlight = false;
+    }
+
+    @Override
+    void sendUnsent(long nowNanos, Consumer<ByteWriter> send) {
+        if (isInFlight || future.isDone()) {
+            return;
+        }
         var frame = new ByteWriter(FRAME_BYTES);
         new RequestFrame(id, schedule.getRemainingMillis(nowNanos), request).encode(frame);
         isInFlight = true;

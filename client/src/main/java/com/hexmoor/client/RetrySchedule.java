@@ -9,11 +9,15 @@ final class RetrySchedule {
     /** The gateway enforces the same deadline and knows more about the cause, so its answer is awaited this long. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long MAX_QUEUEING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final long startNanos;
     private final long deadlineNanos;
     private final Backoff backoff = new Backoff();
     private long retryNanos;
 
     RetrySchedule(long nowNanos, long timeoutNanos) {
+        startNanos = nowNanos;
         deadlineNanos = nowNanos + timeoutNanos;
         retryNanos = nowNanos;
     }
@@ -30,6 +34,19 @@ final class RetrySchedule {
 
     boolean isDue(long nowNanos) {
         return nowNanos - retryNanos >= 0;
+    }
+
+    /**
+     * Returns whether a call that waits to be sent should be refused: once it has waited for 2 s or half its timeout, or
+     * if it isRetried, once only that much of the timeout is left.
+     */
+    boolean isOverdue(long nowNanos, boolean isRetried) {
+        long limitNanos = Math.min(MAX_QUEUEING_NANOS, (deadlineNanos - startNanos) / 2);
+        return isRetried ? deadlineNanos - nowNanos <= limitNanos : nowNanos - startNanos >= limitNanos;
+    }
+
+    int compareDeadline(RetrySchedule other) {
+        return Long.signum(deadlineNanos - other.deadlineNanos);
     }
 
     boolean isExpired(long nowNanos, boolean isInFlight) {

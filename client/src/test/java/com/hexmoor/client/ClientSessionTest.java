@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Retries, failover and deadlines, on a manual clock. */
 class ClientSessionTest implements ResultListener {
@@ -27,6 +29,8 @@ class ClientSessionTest implements ResultListener {
     private FakeGateways gateways;
     private ClientSession session;
     private long nowNanos;
+    private int timeoutMillis = TIMEOUT_MILLIS;
+    private int windowBytes = SendWindow.DEFAULT_BYTES;
 
     @Test
     void resendsUnansweredOperationsInOrderAfterConnectionLoss() {
@@ -226,6 +230,76 @@ class ClientSessionTest implements ResultListener {
         assertThat(link.isClosed).isTrue();
     }
 
+    @Test
+    void sendsInOrderAsTheWindowOpensWithoutWaitingForOutcomes() {
+        FakeGateways.Link link = connectWithOneFrameWindow(true);
+        submit(1);
+        submit(2);
+        sendRequest(new Request.ReadPosition());
+        submit(3);
+        assertThat(link.receivedIds).containsExactly(1L);
+
+        link.answerOnePing();
+        assertThat(link.receivedIds).containsExactly(1L, 2L);
+        assertThat(link.requests).isEmpty();
+
+        link.answerControlFrames();
+        assertThat(link.receivedIds).containsExactly(1L, 2L, 3L);
+        assertThat(link.requests).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2000", "true, 8000"})
+    void refusesCallsThatWaitTooLongForTheWindow(boolean retryRefusals, int expectedWaitMillis) {
+        timeoutMillis = 10_000;
+        FakeGateways.Link link = connectWithOneFrameWindow(retryRefusals);
+        submit(1);
+        submit(2);
+        CompletableFuture<Reply> read = sendRequest(new Request.ReadPosition());
+        advanceTime(1000, false);
+        // Shows that the gateway is alive, without opening the window.
+        link.sendCommit(1);
+        advanceTime(expectedWaitMillis - 1000 - GatewayConnector.TICK_MILLIS, false);
+        assertThat(results).containsOnlyKeys(1L);
+
+        advanceTime(GatewayConnector.TICK_MILLIS, false);
+        link.answerControlFrames();
+
+        assertThat(results).containsEntry(2L, ResultCode.OVERLOADED);
+        assertFailure(read, ResultCode.OVERLOADED);
+        assertThat(link.receivedIds).containsExactly(1L);
+        assertThat(link.requests).isEmpty();
+    }
+
+    @Test
+    void finishesResendingBeforeTheNextRound() {
+        FakeGateways.Link link = connectWithOneFrameWindow(true);
+        submit(1);
+        link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        submit(2);
+        advanceTime(50, false);
+        link.answerResume();
+        link.answerOnePing();
+        link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        advanceTime(75, false);
+        assertThat(link.isResumePending).isFalse();
+
+        link.answerControlFrames();
+
+        assertThat(link.receivedIds).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void expiresShortTimeoutBehindLongerOne() {
+        connect(1, true);
+        submit(1);
+        timeoutMillis = 100;
+        submit(2);
+        advanceTime(300, true);
+
+        assertThat(results).containsExactly(entry(2L, ResultCode.TIMEOUT));
+    }
+
     @Override
     public void onOutcome(long tag, int outcome, long position, long timeMillis) {
         onFailure(tag, ResultCode.fromOutcome(outcome), "");
@@ -247,13 +321,19 @@ class ClientSessionTest implements ResultListener {
     private void startSession(int gatewayCount, boolean retryRefusals) {
         gateways = new FakeGateways(gatewayCount);
         ClientOptions options = ClientOptions.DEFAULTS.withRetryRefusals(retryRefusals);
-        session = new ClientSession(gateways, "token", options, 0, new MemoryBudget(Long.MAX_VALUE), () -> nowNanos);
+        session = new ClientSession(
+                gateways, "token", options, 0, windowBytes, new MemoryBudget(Long.MAX_VALUE), () -> nowNanos);
         session.flush();
     }
 
     private FakeGateways.Link connect(int gatewayCount, boolean retryRefusals) {
         startSession(gatewayCount, retryRefusals);
         return gateways.getLastLink().sendWelcome();
+    }
+
+    private FakeGateways.Link connectWithOneFrameWindow(boolean retryRefusals) {
+        windowBytes = 1;
+        return connect(1, retryRefusals);
     }
 
     private void submit(long... ids) {
@@ -273,7 +353,7 @@ class ClientSessionTest implements ResultListener {
     }
 
     private RetrySchedule createSchedule() {
-        return new RetrySchedule(nowNanos, TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+        return new RetrySchedule(nowNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     }
 
     private void advanceTime(int millis, boolean answersPings) {

@@ -92,13 +92,22 @@ final class FakeGateways implements GatewayTransport {
         }
 
         void answerControlFrames() {
+            answerResume();
+            while (unansweredPingCount > 0) {
+                answerOnePing();
+            }
+        }
+
+        void answerResume() {
             if (isResumePending) {
                 isResumePending = false;
                 sendFrame(out -> out.writeByte(FrameType.RESUMED));
             }
-            for (; unansweredPingCount > 0; unansweredPingCount--) {
-                sendFrame(out -> out.writeByte(FrameType.PONG));
-            }
+        }
+
+        void answerOnePing() {
+            unansweredPingCount--;
+            sendFrame(out -> out.writeByte(FrameType.PONG));
         }
 
         /** Commits the operation at a position equal to its id. */
@@ -110,7 +119,7 @@ final class FakeGateways implements GatewayTransport {
 
         void sendError(long id, ErrorCode code) {
             var results = new ResultFrame();
-            results.addError(numbersById.get(id), code, "error");
+            results.addError(numbersById.get(id), new Reply.Failure(code, "error"));
             sendFrame(out -> out.writeBytes(results.getFrame()));
         }
 

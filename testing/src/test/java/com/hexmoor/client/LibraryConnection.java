@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * package because {@link ClientSession} is not public.
  */
 public final class LibraryConnection implements Connection {
+    private static final int SMALL_WINDOW_BYTES = 256;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final LedgerCodes ledgers;
@@ -50,11 +52,15 @@ public final class LibraryConnection implements Connection {
         this.ledgers = ledgers;
         scheduler = cluster.getScheduler();
         retriesRefusals = scheduler.getRandom().nextBoolean();
+        int firstGateway = scheduler.getRandom().nextInt();
+        // The default window never fills in a simulation.
+        int windowBytes = Math.floorMod(firstGateway >> 8, 3) == 0 ? SMALL_WINDOW_BYTES : SendWindow.DEFAULT_BYTES;
         session = new ClientSession(
                 new SimulatedTransport(),
                 token,
                 ClientOptions.DEFAULTS.withRetryRefusals(retriesRefusals),
-                scheduler.getRandom().nextInt(),
+                firstGateway,
+                windowBytes,
                 new MemoryBudget(Long.MAX_VALUE),
                 scheduler::getNowNanos);
     }

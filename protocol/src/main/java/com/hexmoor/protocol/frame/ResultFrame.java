@@ -2,7 +2,12 @@ package com.hexmoor.protocol.frame;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Builds and decodes the results of submitted operations, in any order. A committed result takes about three bytes.
@@ -13,7 +18,7 @@ import com.hexmoor.protocol.codec.Outcome;
  *   0 committed:    signed varint position delta, signed varint time delta
  *   1 outcome:      the same, then a varint {@link Outcome}
  *   2 error:        code byte, message
- *   3 repeat error: nothing; the code and message are those of the frame's previous error
+ *   3 repeat error: varint index among the frame's records of kind 2
  * </pre>
  *
  * Each delta is relative to the frame's previous value, starting from 0.
@@ -35,11 +40,10 @@ public final class ResultFrame {
     }
 
     private final ByteWriter out = new ByteWriter(64);
+    private final Map<Reply.Failure, Integer> errorIndexes = new HashMap<>();
     private long lastNumber;
     private long lastPosition;
     private long lastTimeMillis;
-    private ErrorCode lastCode = ErrorCode.TIMEOUT;
-    private String lastMessage = "";
 
     public ResultFrame() {
         clear();
@@ -59,8 +63,7 @@ public final class ResultFrame {
         lastNumber = 0;
         lastPosition = 0;
         lastTimeMillis = 0;
-        lastCode = ErrorCode.TIMEOUT;
-        lastMessage = "";
+        errorIndexes.clear();
     }
 
     public void addOutcome(long operationNumber, int outcome, long position, long timeMillis) {
@@ -73,15 +76,16 @@ public final class ResultFrame {
         }
     }
 
-    public void addError(long operationNumber, ErrorCode code, String message) {
-        if (code == lastCode && message.equals(lastMessage)) {
+    public void addError(long operationNumber, Reply.Failure error) {
+        Integer index = errorIndexes.get(error);
+        if (index != null) {
             writeHeader(operationNumber, REPEAT_ERROR);
+            out.writeVarint(index);
             return;
         }
+        errorIndexes.put(error, errorIndexes.size());
         writeHeader(operationNumber, ERROR);
-        out.writeByte(code.getWireValue()).writeString(message);
-        lastCode = code;
-        lastMessage = message;
+        error.encodeBody(out);
     }
 
     /** Decodes the frame after its type byte. */
@@ -89,8 +93,7 @@ public final class ResultFrame {
         long number = 0;
         long position = 0;
         long timeMillis = 0;
-        ErrorCode code = ErrorCode.TIMEOUT;
-        String message = "";
+        List<Reply.Failure> errors = new ArrayList<>(0);
         while (in.hasRemaining()) {
             long header = in.readSignedVarint();
             number += header >> KIND_BITS;
@@ -103,10 +106,13 @@ public final class ResultFrame {
                 continue;
             }
             if (kind == ERROR) {
-                code = ErrorCode.decode(in);
-                message = in.readString();
+                errors.add(Reply.Failure.decodeBody(in));
             }
-            handler.onError(number, code, message);
+            int index = kind == ERROR ? errors.size() - 1 : in.readVarintAsInt();
+            if (index < 0 || index >= errors.size()) {
+                throw new MalformedDataException("error index=" + index + " is not below " + errors.size());
+            }
+            handler.onError(number, errors.get(index).code(), errors.get(index).message());
         }
     }
 

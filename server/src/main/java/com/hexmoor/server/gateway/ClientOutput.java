@@ -54,7 +54,7 @@ final class ClientOutput {
 
     void addError(ClientConnection connection, long operationNumber, Reply.Failure failure) {
         metrics.countOperationError(failure.code());
-        prepareResults(connection).addError(operationNumber, failure.code(), failure.message());
+        prepareResults(connection).addError(operationNumber, failure);
     }
 
     void sendWelcome(ClientConnection connection, Welcome welcome) {

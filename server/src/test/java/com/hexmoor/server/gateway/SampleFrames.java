@@ -105,8 +105,8 @@ final class SampleFrames {
         var results = new ResultFrame();
         results.addOutcome(4, Outcome.COMMITTED, 100, 1000);
         results.addOutcome(2, Outcome.ID_CONFLICT, 98, 999);
-        results.addError(3, ErrorCode.OVERLOADED, "full");
-        results.addError(5, ErrorCode.OVERLOADED, "full");
+        results.addError(3, new Reply.Failure(ErrorCode.OVERLOADED, "full"));
+        results.addError(5, new Reply.Failure(ErrorCode.OVERLOADED, "full"));
         var welcome = new Welcome(Operations.LEDGERS, "bank", TokenRole.READ, List.of(new ScopeRange(USD, 1, 2)));
         var frames = new ArrayList<>(List.of(results.getFrame().toByteArray(), encodeFrame(welcome::encode)));
         listReplies().forEach(reply -> frames.add(encodeFrame(new ReplyFrame(1, reply)::encode)));
