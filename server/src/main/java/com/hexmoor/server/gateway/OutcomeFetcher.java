@@ -81,7 +81,10 @@ final class OutcomeFetcher {
         int key = ledger * REPLICA_COUNT + replicaRank;
         PendingFetch fetch = fetchesByKey[key];
         if (fetch.message.isEmpty()) {
-            fetch.message.writeByte(MessageType.FETCH_OUTCOMES).writeVarint(ledger);
+            fetch.message
+                    .writeByte(MessageType.FETCH_OUTCOMES)
+                    .writeVarint(ledger)
+                    .writeVarint(ledger);
             fetch.lastPosition = 0;
             fetches.put(key, fetch);
         }

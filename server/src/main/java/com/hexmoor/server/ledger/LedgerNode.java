@@ -77,16 +77,10 @@ public final class LedgerNode implements Node {
             return;
         }
         int ledger = message.readVarintAsInt();
-        if (type == MessageType.OUTCOMES) {
-            for (ReplicaHost host : hosts) {
-                var results = new ByteReader().wrap(message.getArray(), message.getOffset(), message.getRemaining());
-                host.run(replica -> replica.repair.onOutcomes(results));
-            }
-            return;
-        }
         getHost(ledger).run(replica -> {
             switch (type) {
                 case MessageType.FETCH_OUTCOMES -> replica.repair.onFetchOutcomes(link, message);
+                case MessageType.OUTCOMES -> replica.repair.onOutcomes(message);
                 case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message.readVarint());
                 case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
                 case MessageType.FETCH_POSITION -> replica.onFetchPosition(link);

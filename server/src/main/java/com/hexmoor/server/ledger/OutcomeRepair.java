@@ -116,7 +116,6 @@ final class OutcomeRepair {
         return Math.max(nextRoundNanos, oldest.repairNanos);
     }
 
-    /** Applies a reply, which may have been requested by another replica on this node. */
     void onOutcomes(ByteReader results) {
         long decidedBefore = executor.getDecidedPosition();
         executor.applyResults(results);
@@ -128,6 +127,7 @@ final class OutcomeRepair {
         if (lookupCount == MAX_LOOKUPS || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
+        long replyLedger = positions.readVarint();
         var results = new ResultStream();
         var ownReads = new ByteWriter();
         var decidedPositions = new LongArrayList();
@@ -145,7 +145,7 @@ final class OutcomeRepair {
         history.findOutcomes(decidedPositions.toLongArray(), results, () -> {
             lookupCount--;
             if (!results.isEmpty()) {
-                var reply = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(ledger);
+                var reply = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
                 results.drainTo(reply);
                 link.send(reply);
             }
@@ -173,7 +173,8 @@ final class OutcomeRepair {
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
                 if (participant == ledger || asksParticipants) {
-                    requests.computeIfAbsent(participant, Request::new).addPosition(decision.position);
+                    requests.computeIfAbsent(participant, key -> new Request(key, ledger))
+                            .addPosition(decision.position);
                 }
             }
         }
@@ -196,8 +197,10 @@ final class OutcomeRepair {
         final ByteWriter message = new ByteWriter();
         private long lastPosition;
 
-        Request(int ledger) {
-            message.writeByte(MessageType.FETCH_OUTCOMES).writeVarint(ledger);
+        Request(int targetLedger, int replyLedger) {
+            message.writeByte(MessageType.FETCH_OUTCOMES)
+                    .writeVarint(targetLedger)
+                    .writeVarint(replyLedger);
         }
 
         void addPosition(long position) {

@@ -38,6 +38,10 @@ public final class History {
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue syncQueue;
     private final BackgroundQueue readQueue;
+
+    /** Separate, because a sibling whose fetch waits behind many lookups turns to the log, and then needs lookups too. */
+    private final BackgroundQueue outcomeQueue;
+
     private final long writeThresholdBytes;
     private final long replayFromLocation;
 
@@ -96,6 +100,7 @@ public final class History {
         writeQueue = runtime.createBackgroundQueue("history-write");
         syncQueue = runtime.createBackgroundQueue("history-sync");
         readQueue = runtime.createBackgroundQueue("history-read");
+        outcomeQueue = runtime.createBackgroundQueue("history-outcomes");
     }
 
     public static int getRecordBytes(int payloadLength) {
@@ -209,7 +214,7 @@ public final class History {
 
     /** Looks up positions in the background, and then, on the node thread, adds the decided ones to the stream. */
     public void findOutcomes(long[] ascendingPositions, ResultStream into, Runnable onDone) {
-        flush(() -> scan(readQueue, scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions), found -> {
+        flush(() -> scan(outcomeQueue, scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions), found -> {
             HistoryFetches.addOutcomes(found, into);
             onDone.run();
         }));
