@@ -84,6 +84,8 @@ public final class GatewayNode implements Node {
             case MessageType.HEALTH -> relayViews.onHealth(link, ClusterHealth.decode(message));
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
+                // Only replicas use the ledger and the send time.
+                message.readVarint();
                 message.readVarint();
                 tracker.onFetchedOutcomes(message, runtime.getNanoTime());
             }

@@ -84,7 +84,8 @@ final class OutcomeFetcher {
             fetch.message
                     .writeByte(MessageType.FETCH_OUTCOMES)
                     .writeVarint(ledger)
-                    .writeVarint(ledger);
+                    .writeVarint(ledger)
+                    .writeVarint(0);
             fetch.lastPosition = 0;
             fetches.put(key, fetch);
         }

@@ -80,7 +80,7 @@ public final class LedgerNode implements Node {
         getHost(ledger).run(replica -> {
             switch (type) {
                 case MessageType.FETCH_OUTCOMES -> replica.repair.onFetchOutcomes(link, message);
-                case MessageType.OUTCOMES -> replica.repair.onOutcomes(message);
+                case MessageType.OUTCOMES -> replica.repair.onOutcomes(message, nowNanos);
                 case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message.readVarint());
                 case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
                 case MessageType.FETCH_POSITION -> replica.onFetchPosition(link);

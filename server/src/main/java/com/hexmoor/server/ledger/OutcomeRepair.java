@@ -27,6 +27,13 @@ final class OutcomeRepair {
     private static final int MAX_LOOKUPS = 64;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    // Slow replies show that this node or its peers are congested, which is also when most operations are overdue. More
+    // rounds would then starve the feeds that finish them; see journal/admission-control.md.
+    private static final int BACKOFF_LATENCY_FACTOR = 3;
+    private static final long MAX_BACKOFF_NANOS = 3_000_000_000L;
+    /** A small round adds little load, so one slow peer does not delay it. */
+    private static final long MAX_BACKOFF_NANOS_PER_OPERATION = 500_000;
+
     // While a ledger is down, the same operations wait for minutes. A round then asks only about the oldest ones, the
     // recent ones and a rotating part of the others; see journal/stalled-ledgers.md.
     private static final int OLDEST_COUNT = 128;
@@ -47,6 +54,7 @@ final class OutcomeRepair {
     private long intervalNanos;
     private long nextRoundNanos;
     private long lastRoundNanos;
+    private long backoffEndNanos;
     private int roundCount;
     private long repeatedRoundCount;
     private int lookupCount;
@@ -101,7 +109,7 @@ final class OutcomeRepair {
             intervalNanos = 0;
         }
         repairedOldest = false;
-        if (nowNanos >= Math.max(nextRoundNanos, oldest.repairNanos)) {
+        if (nowNanos >= getDueNanos(oldest)) {
             lastRoundNanos = nowNanos;
             stalledPosition = oldest.position;
             // A sibling that is ahead has every outcome, so the many participants are asked only if that failed.
@@ -113,13 +121,18 @@ final class OutcomeRepair {
             requestOutcomes(oldest, isRepeated, isPartial, nowNanos);
             repeatedRoundCount += isRepeated && (!isPartial || roundCount % ROTATION_ROUNDS == 0) ? 1 : 0;
         }
-        return Math.max(nextRoundNanos, oldest.repairNanos);
+        return getDueNanos(oldest);
     }
 
-    void onOutcomes(ByteReader results) {
+    void onOutcomes(ByteReader message, long nowNanos) {
+        long latencyNanos = nowNanos - message.readVarint();
         long decidedBefore = executor.getDecidedPosition();
-        executor.applyResults(results);
+        executor.applyResults(message);
         repairedOldest |= executor.getDecidedPosition() > decidedBefore;
+        long maxBackoffNanos =
+                Math.min(MAX_BACKOFF_NANOS, executor.graph.getUndecidedCount() * MAX_BACKOFF_NANOS_PER_OPERATION);
+        backoffEndNanos =
+                Math.max(backoffEndNanos, nowNanos + Math.min(BACKOFF_LATENCY_FACTOR * latencyNanos, maxBackoffNanos));
     }
 
     /** Answers with each operation's outcome, or else with this replica's reads. */
@@ -128,6 +141,7 @@ final class OutcomeRepair {
             return;
         }
         long replyLedger = positions.readVarint();
+        long sendNanos = positions.readVarint();
         var results = new ResultStream();
         var ownReads = new ByteWriter();
         var decidedPositions = new LongArrayList();
@@ -146,10 +160,14 @@ final class OutcomeRepair {
             lookupCount--;
             if (!results.isEmpty()) {
                 var reply = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
-                results.drainTo(reply);
+                results.drainTo(reply.writeVarint(sendNanos));
                 link.send(reply);
             }
         });
+    }
+
+    private long getDueNanos(Decision oldest) {
+        return Math.max(Math.max(nextRoundNanos, backoffEndNanos), oldest.repairNanos);
     }
 
     /** A round costs time in proportion to its size, here and on every replica asked; this keeps that share small. */
@@ -173,7 +191,7 @@ final class OutcomeRepair {
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
                 if (participant == ledger || asksParticipants) {
-                    requests.computeIfAbsent(participant, key -> new Request(key, ledger))
+                    requests.computeIfAbsent(participant, key -> new Request(key, ledger, nowNanos))
                             .addPosition(decision.position);
                 }
             }
@@ -197,10 +215,11 @@ final class OutcomeRepair {
         final ByteWriter message = new ByteWriter();
         private long lastPosition;
 
-        Request(int targetLedger, int replyLedger) {
+        Request(int targetLedger, int replyLedger, long sendNanos) {
             message.writeByte(MessageType.FETCH_OUTCOMES)
                     .writeVarint(targetLedger)
                     .writeVarint(replyLedger);
+            message.writeVarint(sendNanos);
         }
 
         void addPosition(long position) {

@@ -56,10 +56,13 @@ public final class MessageType {
     /** Between a root relay and a leaf relay: the FEED and PUBLICATION messages of the leaf's ledger nodes. */
     public static final int MULTIPLEXED = 69;
 
-    /** Any node to ledger node: varint ledger, varint ledger of the reply, then ascending positions as varint deltas. */
+    /**
+     * Any node to ledger node: varint ledger, varint ledger of the reply, varint send time on the sender's clock, then
+     * ascending positions as varint deltas.
+     */
     public static final int FETCH_OUTCOMES = 63;
 
-    /** Reply to FETCH_OUTCOMES: varint ledger of the reply, then a {@link ResultStream} of what the replica knows. */
+    /** Reply to FETCH_OUTCOMES: its ledger of the reply and send time, then a {@link ResultStream}. */
     public static final int OUTCOMES = 64;
 
     /** Replica to sibling: varint ledger, varint afterPosition. */
