@@ -77,7 +77,7 @@ public final class ClusterCommand {
             ClusterConfig config = cluster.getConfig();
             command.commandLine()
                     .getErr()
-                    .println("starting " + config.nodes().size() + " nodes for "
+                    .println("starting a cluster of " + config.nodes().size() + " nodes for "
                             + config.ledgers().size() + " ledgers");
             cluster.start();
             String url = config.findNodes(Role.GATEWAY).getFirst().getHttpUrl();

@@ -12,6 +12,7 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.DiskReserve;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ public final class LedgerNode implements Node {
         this.runtime = runtime;
         peers = new PeerLinks(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
-        diskReserveBytes = runtime.getCluster().settings().getLong("replica_disk_reserve_bytes", 512 << 20);
+        diskReserveBytes = DiskReserve.getBytes(runtime);
         hostsByLedger = new ReplicaHost[runtime.getCluster().ledgers().size()];
         BackgroundQueue cleanup = runtime.createBackgroundQueue("cleanup");
         var queryQueues = new QueryQueues(runtime);
@@ -77,14 +78,15 @@ public final class LedgerNode implements Node {
             return;
         }
         int ledger = message.readVarintAsInt();
-        getHost(ledger).run(replica -> {
+        ReplicaHost host = getHost(ledger);
+        host.run(replica -> {
             switch (type) {
                 case MessageType.FETCH_OUTCOMES -> replica.repair.onFetchOutcomes(link, message);
                 case MessageType.OUTCOMES -> replica.repair.onOutcomes(message, nowNanos);
                 case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message.readVarint());
                 case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
-                case MessageType.FETCH_POSITION -> replica.onFetchPosition(link);
-                case MessageType.POSITION -> replica.catchUp.onPosition(link, message.readVarint());
+                case MessageType.FETCH_POSITION -> host.onFetchPosition(link);
+                case MessageType.POSITION -> host.onPosition(link, message);
                 case MessageType.SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.QUERY -> replica.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);
@@ -108,8 +110,9 @@ public final class LedgerNode implements Node {
         RelayConnection preferredRelay = chooseRelay(nowNanos);
         for (int index = 0; index < hosts.size(); index++) {
             // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
+            boolean diskLow = freeDiskBytes < diskReserveBytes;
             boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
-            deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskFull));
+            deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskLow, diskFull));
         }
         deadline = Math.min(deadline, addReports(runtime.getNanoTime()));
         relays.forEach(RelayConnection::flush);

@@ -79,20 +79,36 @@ final class Replica implements ReplicaView {
         long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
         idIndex = new IdIndex(
                 runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), idMemoryBytes);
-        history = new History(runtime, directory.getHistoryDirectory(), replayLocation);
-        executor = new Executor(runtime, ledger, accounts, history, idIndex);
-        if (metadata != null) {
-            executor.restoreState(new ByteReader(metadata.executorState()));
+        // An open file would keep its disk space after the rebuild has deleted it.
+        try {
+            history = new History(runtime, directory.getHistoryDirectory(), replayLocation);
+        } catch (CorruptDataException exception) {
+            idIndex.close();
+            throw exception;
         }
-        List<NodeConfig> siblings = runtime.getCluster().findReplicas(ledger).stream()
-                .filter(node -> node.index() != runtime.getSelf().index())
-                .toList();
+        executor = new Executor(runtime, ledger, accounts, history, idIndex);
+        try {
+            if (metadata != null) {
+                executor.restoreState(new ByteReader(metadata.executorState()));
+            }
+        } catch (CorruptDataException exception) {
+            history.close();
+            idIndex.close();
+            throw exception;
+        }
+        List<NodeConfig> siblings = findSiblings(runtime, ledger);
         balances = new BalanceReader(ledger, executor, history, runtime.createBackgroundQueue("balance-undo"));
         catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
         repair = new OutcomeRepair(runtime, ledger, executor, history, peers, siblings);
         checkpointer = new Checkpointer(runtime, executor, history, idIndex, checkpoints);
         scrubber = new HistoryScrubber(runtime, history);
         queries = new ReplicaQueries(runtime, this, queryQueues);
+    }
+
+    static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
+        return runtime.getCluster().findReplicas(ledger).stream()
+                .filter(node -> node.index() != runtime.getSelf().index())
+                .toList();
     }
 
     /** Returns whether the replica is still replaying its own history, and so takes no other input. */
@@ -116,13 +132,6 @@ final class Replica implements ReplicaView {
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
-    }
-
-    void onFetchPosition(Link link) {
-        link.send(new ByteWriter()
-                .writeByte(MessageType.POSITION)
-                .writeVarint(ledger)
-                .writeVarint(getExecutedPosition()));
     }
 
     void onFetchHistory(Link link, long afterPosition) {

@@ -51,20 +51,17 @@ final class ReplicaDirectory {
         earlier.stream().skip(1).forEach(this::deleteGeneration);
     }
 
-    /** Returns whether earlier generations remain to be deleted, and leaves that to the caller. */
-    boolean takeEarlierGenerations() {
-        boolean result = hasEarlierGeneration;
+    boolean hasEarlierGenerations() {
+        return hasEarlierGeneration;
+    }
+
+    /** Returns a task for any thread that deletes the earlier generations, which the caller must run. */
+    Runnable takeDeletionTask() {
         hasEarlierGeneration = false;
-        return result;
-    }
-
-    int getGeneration() {
-        return generation;
-    }
-
-    /** Thread-safe. */
-    void deleteGenerationsBefore(int keptGeneration) {
-        listGenerations().stream().filter(earlier -> earlier < keptGeneration).forEach(this::deleteGeneration);
+        int keptGeneration = generation;
+        return () -> listGenerations().stream()
+                .filter(earlier -> earlier < keptGeneration)
+                .forEach(this::deleteGeneration);
     }
 
     private void deleteGeneration(int deleted) {

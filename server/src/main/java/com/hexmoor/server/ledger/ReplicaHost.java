@@ -1,11 +1,15 @@
 package com.hexmoor.server.ledger;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +24,7 @@ final class ReplicaHost {
 
     private final NodeRuntime runtime;
     private final PeerLinks peers;
-    private final BackgroundQueue cleanup;
+    private final GenerationCleanup cleanup;
     private final QueryQueues queryQueues;
     private final String code;
     private final ReplicaDirectory directory;
@@ -30,15 +34,16 @@ final class ReplicaHost {
     /** The position that the replica had reached when it was first fed; -1 until then. */
     private long caughtUpPosition = -1;
 
-    ReplicaHost(NodeRuntime runtime, int ledger, PeerLinks peers, QueryQueues queryQueues, BackgroundQueue cleanup) {
+    ReplicaHost(
+            NodeRuntime runtime, int ledger, PeerLinks peers, QueryQueues queryQueues, BackgroundQueue cleanupQueue) {
         this.queryQueues = queryQueues;
         this.runtime = runtime;
         this.ledger = ledger;
         this.peers = peers;
-        this.cleanup = cleanup;
         code = runtime.getCluster().ledgers().get(ledger);
         feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
         directory = new ReplicaDirectory(runtime.getDisk(), code);
+        cleanup = new GenerationCleanup(ledger, directory, peers, Replica.findSiblings(runtime, ledger), cleanupQueue);
         try {
             replica = new Replica(runtime, ledger, directory, peers, queryQueues);
         } catch (CorruptDataException cause) {
@@ -60,15 +65,32 @@ final class ReplicaHost {
         }
     }
 
-    long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskFull) {
+    long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         try {
             long deadline = replica.doWork(nowNanos, diskFull);
             feed.publish(replica);
-            deleteEarlierGenerations();
+            updateCaughtUpPosition();
+            cleanup.doWork(
+                    nowNanos, caughtUpPosition >= 0 && replica.getDurablePosition() >= caughtUpPosition, diskLow);
             return Math.min(deadline, feed.maintainSubscription(replica, preferredRelay, nowNanos));
         } catch (CorruptDataException cause) {
             rebuild(cause);
             return nowNanos;
+        }
+    }
+
+    void onFetchPosition(Link link) {
+        link.send(new ByteWriter()
+                .writeByte(MessageType.POSITION)
+                .writeVarint(ledger)
+                .writeVarint(replica.getExecutedPosition())
+                .writeBoolean(isReady()));
+    }
+
+    void onPosition(Link link, ByteReader message) {
+        replica.catchUp.onPosition(link, message.readVarint());
+        if (message.readBoolean()) {
+            cleanup.onSiblingReady(link.getPeer());
         }
     }
 
@@ -102,14 +124,11 @@ final class ReplicaHost {
         }
     }
 
-    private void deleteEarlierGenerations() {
+    private void updateCaughtUpPosition() {
         if (!feed.isFed()) {
             caughtUpPosition = -1;
         } else if (caughtUpPosition < 0) {
             caughtUpPosition = replica.inbox.getCursor().position();
-        } else if (replica.getDurablePosition() >= caughtUpPosition && directory.takeEarlierGenerations()) {
-            int generation = directory.getGeneration();
-            cleanup.execute(() -> directory.deleteGenerationsBefore(generation), () -> {});
         }
     }
 

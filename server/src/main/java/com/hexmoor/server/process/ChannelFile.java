@@ -96,7 +96,7 @@ final class ChannelFile implements DiskFile {
         } catch (ClosedChannelException e) {
             throw describeFailure("fsync", path, e);
         } catch (IOException e) {
-            UncheckedIOException failure = describeFailure("fsync", path, e);
+            var failure = new SyncFailure(path, e);
             onFatalError.accept(failure);
             throw failure;
         }

@@ -3,7 +3,6 @@ package com.hexmoor.server.process;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -104,7 +103,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
                 forceDirectory(path);
             }
         } catch (IOException e) {
-            UncheckedIOException failure = ChannelFile.describeFailure("fsync", path, e);
+            var failure = new SyncFailure(path, e);
             onFatalError.accept(failure);
             throw failure;
         }

@@ -22,6 +22,9 @@ public final class NodeMain {
     /** The exit code after a broken invariant or a failed write, which a restart may cure. */
     private static final int FATAL_ERROR_EXIT_CODE = 70;
 
+    /** deploy/hexmoor@.service does not restart a node after this exit code. */
+    private static final int SYNC_FAILURE_EXIT_CODE = 74;
+
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 15;
 
     /** Lets the I/O threads send the node's last messages. */
@@ -88,7 +91,7 @@ public final class NodeMain {
             log.close();
             System.err.println("hexmoor: stopped by a fatal error: " + failure);
         } finally {
-            Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+            Runtime.getRuntime().halt(failure instanceof SyncFailure ? SYNC_FAILURE_EXIT_CODE : FATAL_ERROR_EXIT_CODE);
         }
     }
 }

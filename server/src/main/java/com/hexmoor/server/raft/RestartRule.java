@@ -22,8 +22,9 @@ final class RestartRule {
 
     RestartRule(RaftState state) {
         this.state = state;
-        isOverridden =
-                state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
+        // An empty log is certainly not the disk that the operator has vouched for.
+        isOverridden = state.log.getLastIndex() > 0
+                && state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
         isTrusted = isOverridden;
         lastForgottenTerm = state.getTerm();
         if (!isOverridden) {

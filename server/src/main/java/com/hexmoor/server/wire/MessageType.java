@@ -74,7 +74,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int FETCH_POSITION = 67;
 
-    /** Reply to FETCH_POSITION: varint ledger, varint executed position. */
+    /** Reply to FETCH_POSITION: varint ledger, varint executed position, boolean whether it is ready. */
     public static final int POSITION = 68;
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */

@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Elections, the restart rule, reads and tokens. All durations are on the simulated clock. */
 class SequencerFailoverTest {
+    private static final Map<String, String> TRUST_ALL =
+            Map.of("trusted_sequencers", "sequencer-0, sequencer-1,sequencer-2");
     private static final String COMMIT_INDEX = "hexmoor_raft_commit_index";
     private static final String LAST_INDEX = "hexmoor_raft_last_index";
 
@@ -109,9 +112,22 @@ class SequencerFailoverTest {
     }
 
     @Test
-    void overrideElectsWithoutThirdSequencer() {
-        group = new SequencerGroup(1, Map.of("trusted_sequencers", "sequencer-0, sequencer-1,sequencer-2"));
+    void overrideDoesNotTrustEmptyDisk() {
+        group = new SequencerGroup(1, TRUST_ALL);
         int leader = emptyDiskThatHoldsOnlyOtherCopy();
+        group.scheduler.runFor(10 * SECOND);
+        assertThat(group.getStatus((leader + 1) % 3).leader()).isFalse();
+        assertThat(group.getStatus((leader + 2) % 3).leader()).isFalse();
+
+        group.getMachine(leader).resume();
+        group.checkAcknowledgements();
+    }
+
+    @Test
+    void overrideElectsWithoutThirdSequencer() {
+        group = new SequencerGroup(1, TRUST_ALL);
+        group.commitChunks(USD, 3);
+        int leader = replaceDiskThatHoldsOnlyOtherCopy(SimulatedDisk::copy);
         group.waitUntil("a leader is elected", () -> group.findLeader() != NO_LEADER);
         assertThat(group.findLeader()).isNotEqualTo(leader);
         // This is the loss that the rule prevents.
@@ -207,13 +223,19 @@ class SequencerFailoverTest {
 
     /** Commits on the leader and the next node only, pauses the leader, empties that node, and returns the leader. */
     private int emptyDiskThatHoldsOnlyOtherCopy() {
+        return replaceDiskThatHoldsOnlyOtherCopy(_ -> new SimulatedDisk(group.scheduler.getRandom()));
+    }
+
+    /** createDisk receives the disk as it is before the last commits. */
+    private int replaceDiskThatHoldsOnlyOtherCopy(UnaryOperator<SimulatedDisk> createDisk) {
         int leader = group.findLeader();
         int holder = (leader + 1) % 3;
+        SimulatedDisk replacement = createDisk.apply(group.getMachine(holder).getDisk());
         group.cluster.getNetwork().block(leader, (leader + 2) % 3);
         group.commitChunks(USD, 3);
         group.getMachine(leader).pause();
         group.getMachine(holder).crash();
-        group.getMachine(holder).setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+        group.getMachine(holder).setDisk(replacement);
         group.start(holder);
         return leader;
     }

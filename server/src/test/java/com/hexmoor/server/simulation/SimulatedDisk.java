@@ -7,9 +7,11 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -51,6 +53,7 @@ public final class SimulatedDisk implements Disk {
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
     private final TreeMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+    private final Set<Handle> openHandles = new HashSet<>();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private int operationsUntilCrash = -1;
     private @Nullable Consumer<SimulatedFile> nextSyncFailure;
@@ -115,6 +118,13 @@ public final class SimulatedDisk implements Disk {
             usedBytes += file.getSize();
         }
         return usedBytes;
+    }
+
+    /** Counts the handles that keep a deleted file's space in use, including those of crashed processes. */
+    public long countOpenDeletedFiles() {
+        return openHandles.stream()
+                .filter(handle -> !files.containsValue(handle.file))
+                .count();
     }
 
     /** Returns the sorted paths of all files. */
@@ -232,6 +242,7 @@ public final class SimulatedDisk implements Disk {
 
         Handle(SimulatedFile file) {
             this.file = file;
+            openHandles.add(this);
         }
 
         @Override
@@ -276,6 +287,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void close() {
             closed = true;
+            openHandles.remove(this);
         }
 
         private SimulatedFile getOpenFile() {
