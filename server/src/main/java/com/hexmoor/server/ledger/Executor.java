@@ -14,7 +14,7 @@ import com.hexmoor.server.storage.HistoryRecord;
 import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
 import java.math.BigInteger;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /** One ledger's deterministic state machine. Its input is slices, history records, and other ledgers' results. */
 final class Executor {
@@ -60,10 +60,11 @@ final class Executor {
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        Supplier<Plan> createPlan = () -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length);
-        runner = new PlanRunner(createPlan.get(), history, idIndex, accounts.shards, decider);
+        IntFunction<Plan> createPlan =
+                idShardCount -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length, idShardCount);
+        runner = new PlanRunner(createPlan.apply(1), history, idIndex, accounts.shards, decider);
         parallelThreshold = settings.getInt("parallel_threshold", 1024);
-        pipeline = new PlanPipeline(runner, runtime.getWorkers(), createPlan, parallelThreshold);
+        pipeline = new PlanPipeline(runner, idIndex, runtime.getWorkers(), createPlan, parallelThreshold);
         selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
     }
 
@@ -87,7 +88,7 @@ final class Executor {
     }
 
     long findLocation(long principal, long idHigh, long idLow) {
-        return runner.idCheckers[0].findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
+        return runner.idChecker.findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
     }
 
     /**

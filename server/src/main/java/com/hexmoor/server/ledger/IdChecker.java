@@ -10,15 +10,15 @@ import com.hexmoor.server.storage.IdIndex;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
-/** Claims ids for one worker. The index only proposes candidates; the stored record decides. */
+/** Claims the ids of one shard. The index only proposes candidates; the stored record decides. */
 final class IdChecker extends Padded {
-    private final long[] prefetchHashes = new long[256];
     private final IdIndex index;
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader reader = new ByteReader();
     private final Operation decoded = new Operation();
     private final int shard;
+    private long[] prefetchHashes = {};
     private boolean sameContent;
 
     /** Keeps the prefetching loads from being optimized away. */
@@ -49,15 +49,13 @@ final class IdChecker extends Padded {
         return IdIndex.getPartition(idHash) * shardCount / IdIndex.PARTITION_COUNT;
     }
 
-    /** Claims the ids in this checker's shard of plan, and marks the operations whose ids were already claimed. */
-    void claimIds(Plan plan) {
-        var claim = new Claim(plan.input);
-        int limit = plan.idRegions.getLimit(shard);
-        for (int start = plan.idRegions.getStart(shard); start < limit; start += prefetchHashes.length) {
-            int count = Math.min(limit - start, prefetchHashes.length);
-            System.arraycopy(plan.idHashes, start, prefetchHashes, 0, count);
-            prefetchSum += index.prefetchAll(prefetchHashes, count);
-            for (int item = start; item < start + count; item++) {
+    /** Claims the ids in this checker's shard of plans, and marks the operations whose ids were already claimed. */
+    void claimIds(Plan... plans) {
+        prefetchIds(plans);
+        var claim = new Claim(plans[0].input);
+        for (Plan plan : plans) {
+            int limit = plan.idRegions.getLimit(shard);
+            for (int item = plan.idRegions.getStart(shard); item < limit; item++) {
                 claimId(plan, plan.idOperations[item], claim, plan.idHashes[item]);
             }
         }
@@ -66,6 +64,20 @@ final class IdChecker extends Padded {
     /** Returns the location of the record that claimed the key, or -1. */
     long findLocation(long hash, long space, long high, long low) {
         return index.find(hash, location -> hasKey(location, space, high, low));
+    }
+
+    private void prefetchIds(Plan[] plans) {
+        int count = 0;
+        for (Plan plan : plans) {
+            int start = plan.idRegions.getStart(shard);
+            int length = plan.idRegions.getLimit(shard) - start;
+            if (count + length > prefetchHashes.length) {
+                prefetchHashes = Arrays.copyOf(prefetchHashes, 2 * (count + length));
+            }
+            System.arraycopy(plan.idHashes, start, prefetchHashes, count, length);
+            count += length;
+        }
+        prefetchSum += index.prefetchAll(prefetchHashes, count);
     }
 
     private void claimId(Plan plan, int operation, Claim claim, long idHash) {

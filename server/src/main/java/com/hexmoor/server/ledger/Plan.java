@@ -70,13 +70,13 @@ final class Plan extends Padded {
     /** An operation's checks are those in checks.order from its element of this array to the next. */
     private int[] checkStarts = {0};
 
-    Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount) {
+    Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount, int idShardCount) {
         this.input = input;
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
         checks = new PlanChecks(shardCount, 1);
-        idRegions = new PlanRegions(shardCount, 1);
+        idRegions = new PlanRegions(idShardCount, 1);
         growOperations(1);
     }
 
@@ -143,6 +143,15 @@ final class Plan extends Padded {
         Arrays.fill(checkStarts, 0, operationCount, 0);
     }
 
+    /** Loads what claiming the ids of idShard reads. The caller must consume the result. */
+    long loadIds(int idShard) {
+        int start = idRegions.getStart(idShard);
+        int limit = idRegions.getLimit(idShard);
+        return CacheLines.load(idHashes, start, limit)
+                + CacheLines.load(idOperations, start, limit)
+                + CacheLines.load(input.locations, firstIndex, firstIndex + operationCount);
+    }
+
     /** Loads what applying the checks reads of their operations. The caller must consume the result. */
     long loadRoutes() {
         return CacheLines.load(routes, 0, operationCount)
@@ -158,7 +167,7 @@ final class Plan extends Padded {
                 + CacheLines.load(descriptors, 0, operationCount)
                 + CacheLines.load(checkStarts, 0, operationCount)
                 + CacheLines.load(checks.order, 0, checkStarts[operationCount]);
-        for (int shard = 0; shard < idRegions.shardCount; shard++) {
+        for (int shard = 0; shard < checks.regions.shardCount; shard++) {
             sum += checks.loadAmounts(shard)
                     + CacheLines.load(checks.handles, checks.regions.getStart(shard), checks.regions.getLimit(shard));
         }
@@ -172,7 +181,7 @@ final class Plan extends Padded {
             growOperations(count);
         }
         while (!tryDecode()) {
-            checks = new PlanChecks(idRegions.shardCount, 2 * checks.regions.getRegionCapacity());
+            checks = new PlanChecks(checks.regions.shardCount, 2 * checks.regions.getRegionCapacity());
         }
     }
 

@@ -11,6 +11,9 @@ final class PlanInput extends Padded {
     /** Whether the records are being replayed from this replica's history. */
     boolean inHistory;
 
+    /** The number of operations whose cache lines the workers hold. */
+    int sharedCount;
+
     int count;
     long[] positions = new long[0];
     long[] timesMillis = new long[0];
@@ -18,9 +21,6 @@ final class PlanInput extends Padded {
     int[] knownOutcomes = new int[0];
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
-
-    /** The number of operations whose cache lines the workers hold. */
-    int sharedCount;
 
     /** Takes the previous operations' cache lines back from the workers. The input must be empty. */
     void acquireLines() {

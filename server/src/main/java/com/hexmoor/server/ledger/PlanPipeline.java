@@ -3,10 +3,12 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.WorkerPool;
+import com.hexmoor.server.storage.IdIndex;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Decode: each task decodes one plan and writes its records.
- *   <li>Prove: each shard claims its ids, and tries to prove that the checks on its accounts pass whichever earlier
- *       operations of the round commit.
+ *   <li>Prove: each id shard claims its ids, and each account shard tries to prove that its checks pass whichever
+ *       earlier operations of the round commit.
  *   <li>Apply: each shard applies or enqueues those checks, and each plan encodes the results of its proven operations.
  *   <li>Decide: one task adds the other operations to the graph.
  * </ol>
@@ -67,6 +69,10 @@ final class PlanPipeline {
     private final WorkerPool workers;
     private final PlanInput input;
     private final AccountShard[] shards;
+
+    /** Up to two for each worker, because shorter tasks even out the end of a step. */
+    private final IdChecker[] idCheckers;
+
     private final Decider decider;
     private final int planOperationCount;
     private final Round[] rounds = new Round[STAGE_COUNT];
@@ -75,8 +81,13 @@ final class PlanPipeline {
      * A worker's tasks in a step, in the order in which it takes them: the short ones last, which evens out the end.
      * Calls through a list also keep the compiler from merging them into one method that is slow to compile.
      */
-    private final List<IntConsumer> tasks =
-            List.of(this::runDecideTask, this::runShardTask, this::runDecodeTask, this::runIdTask, this::runRecordTask);
+    private final List<IntConsumer> tasks = List.of(
+            this::runDecideTask,
+            this::runShardTask,
+            this::runDecodeTask,
+            worker -> runIdTask(2 * worker),
+            worker -> runIdTask(2 * worker + 1),
+            this::runRecordTask);
 
     // The round in each stage.
     private @Nullable Round decoding;
@@ -88,15 +99,25 @@ final class PlanPipeline {
     /** The first step has only a round to decode, so its other tasks complete the results that precede the input. */
     private boolean isFirstStep;
 
-    /** A parallelThreshold below the size of a plan shortens the plans, so that small inputs fill the pipeline too. */
-    PlanPipeline(PlanRunner runner, WorkerPool workers, Supplier<Plan> createPlan, int parallelThreshold) {
+    /**
+     * @param createPlan creates a plan with the given number of id shards
+     * @param parallelThreshold if below the size of a plan, shortens the plans, so that small inputs fill the pipeline too
+     */
+    PlanPipeline(
+            PlanRunner runner,
+            IdIndex idIndex,
+            WorkerPool workers,
+            IntFunction<Plan> createPlan,
+            int parallelThreshold) {
         planOperationCount = Math.clamp(parallelThreshold, 1, MAX_PLAN_OPERATIONS);
         this.runner = runner;
         this.workers = workers;
         input = runner.input;
         shards = runner.shards;
         decider = runner.decider;
-        Arrays.setAll(rounds, index -> new Round(runner, createPlan));
+        idCheckers = new IdChecker[Math.min(2 * shards.length, IdIndex.PARTITION_COUNT)];
+        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, runner.history, shard));
+        Arrays.setAll(rounds, index -> new Round(runner, () -> createPlan.apply(idCheckers.length)));
     }
 
     /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
@@ -184,10 +205,11 @@ final class PlanPipeline {
     }
 
     private void runIdTask(int shard) {
-        if (proving != null) {
+        if (proving != null && shard < idCheckers.length) {
             for (Plan plan : proving.plans) {
-                runner.idCheckers[shard].claimIds(plan);
+                idCheckers[shard].prefetchSum += plan.loadIds(shard);
             }
+            idCheckers[shard].claimIds(proving.plans);
         }
     }
 

@@ -3,7 +3,6 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.storage.History;
 import com.hexmoor.server.storage.IdIndex;
-import java.util.Arrays;
 
 /** Executes an input on the node thread, operation by operation. {@link PlanPipeline} gives the same results. */
 final class PlanRunner {
@@ -13,18 +12,18 @@ final class PlanRunner {
     final PlanInput input;
     final History history;
     final AccountShard[] shards;
-    final IdChecker[] idCheckers;
+    final IdChecker idChecker;
     final Decider decider;
 
     private final PlanResults inlineResults;
 
+    /** plan must have one id shard. */
     PlanRunner(Plan plan, History history, IdIndex idIndex, AccountShard[] shards, Decider decider) {
         this.input = plan.input;
         this.history = history;
         this.shards = shards;
         this.decider = decider;
-        idCheckers = new IdChecker[shards.length];
-        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, history, shard));
+        idChecker = new IdChecker(idIndex, history, 0);
         inlineResults = new PlanResults(plan, history);
     }
 
@@ -33,9 +32,7 @@ final class PlanRunner {
         Plan plan = inlineResults.plan;
         for (int start = 0; start < input.count; start += PLAN_OPERATIONS) {
             preparePlan(plan, start, Math.min(PLAN_OPERATIONS, input.count - start));
-            for (IdChecker idChecker : idCheckers) {
-                idChecker.claimIds(plan);
-            }
+            idChecker.claimIds(plan);
             runInOrder(inlineResults);
         }
     }
