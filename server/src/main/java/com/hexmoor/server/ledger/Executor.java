@@ -107,6 +107,7 @@ final class Executor {
                 if (task == 0) {
                     decider.addResults(results, 0, startPosition);
                 } else {
+                    parser.prefetchItems();
                     parser.parseBefore(nextHashPosition);
                 }
             });

@@ -2,10 +2,14 @@ package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.storage.History;
 
 /** Splits a slice into the operations of an input, and reserves their records in the history. */
 final class SliceParser {
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     private final ByteReader items;
     private final PlanInput input;
     private final History history;
@@ -29,6 +33,11 @@ final class SliceParser {
                 + new ByteReader()
                         .wrap(input.bytes, items.getOffset(), items.getRemaining())
                         .readVarint();
+    }
+
+    /** Loads the items, for a worker whose core has not received them. */
+    void prefetchItems() {
+        prefetchSum = CacheLines.load(input.bytes, items.getOffset(), items.getOffset() + items.getRemaining());
     }
 
     /** Adds the operations before limitPosition to the empty input. It may run on a worker. */
