@@ -90,3 +90,7 @@ outcome that the relay gave them, which is about a quarter of the relay's input 
 
 On `clearing` the logic takes 70 to 180 ns here, while the reference cluster's roots took 250 to 350 ns. The difference
 is slower machines, sockets and chunk assembly, which this benchmark does not separate.
+
+A whole cluster of 14 nodes on six cores cannot show the gain. It held 60,000/s of `tight-makers` with the new code, verified.
+At 100,000/s both versions mostly shed load: alternating runs acknowledged 106,000, 59,000 and 53,000/s without these
+changes (the first with no refusals), and 72,000, 98,000 and 48,000/s with them. A verified run with them acknowledged 40,000/s.
