@@ -194,8 +194,94 @@ took 215, where the ratio needs 175:
 
 After the first 2 million transfers, the three runs' ratios were 2.1 to 2.3.
 
-Not built: applying the results that follow a slice in the inbox during its first step, in which the last stage and the
+Not built at this stage: applying the results that follow a slice in the inbox during its first step, in which the last stage and the
 shards are idle. By the timers it would save about 16 ns.
+
+## Results before the slice
+
+### Problem
+
+The node thread parsed a slice, ran its steps, and only then decoded the results that follow it. That made 40 ns of an
+operation serial. The slice's checks also saw the previous slice's amounts as undecided, although their results had arrived.
+
+### Design
+
+A slice takes the results that follow it in the inbox. Those for earlier positions are applied first; any for the slice
+itself take a second pass after it. With workers, the node thread decodes the results while a worker parses the slice.
+The results touch no history in that phase, because the parser reserves records in it. The first step, which had only a round
+to decode, then stores their outcomes and resolves their legs.
+
+### Attempts
+
+The variants alternated every six slices in one process on a busy machine. A figure is the change of a slice's time: the median
+of a run's pairs, and the range over the runs. It is for four workers on `clearing` unless stated.
+
+| Change | Effect | Runs |
+|---|---|---|
+| Results first, beside the parser | -7% to -10% | 3 |
+| Results first, one worker | -2% to -5%; on `tight-makers` -13% to -14% | 2 each |
+| No drain after a round with more than 1/16 unproven operations | `tight-makers`: -4% to -11%. The same without FX: -1% to +2%. | 4; 2 |
+| An id task prefetches for a whole round instead of each plan | -2% to +1% | 5 |
+| On top of that, two id tasks for each worker | -1% to -4% in all | 5 |
+| On top of that, the task loads its plans' hashes and locations in bulk | -2% to -5% in all | 5 |
+| Inline execution on a replica with four shards claims a plan's ids in one batch instead of four | -2% to +1% | 5 |
+| The parser loads the slice in bulk first | -1%, from -5% to +1%. One worker: +0.5%, so only a worker does it. | 17; 3 |
+| Each location is copied next to its id's hash | Nothing; removed | 6 |
+| Decided legs are fetched in bulk, on both sides | -0.7%; removed | 11 |
+| Legs are resolved in the second step instead of the first | Nothing; removed | 5 |
+| A padded cursor for each worker's tasks, and one update of the remaining count for each worker | -0.5%; removed | 11 |
+| Spinning for 100 us instead of 10 before yielding | -0.8%; removed | 8 |
+| A shorter last round; a shorter first and last round; plans of 170 or 340 operations | Nothing; removed | 8; 8; 3 |
+| Four other orders of a worker's tasks | 0% to +3%, though -3% to -5% on `tight-makers` without FX; removed | 3; 2 |
+| Two account shards, or two plans of 128, for each worker (separate replicas in one process) | -3% to +1%; +1% to +3%; removed | 2 |
+| A shard fetches all four plans' lines at once; a cheaper hash for the volumes; positions are read only for entries | Nothing; removed | 5; 5; 6 |
+| No bulk acquisition of a plan's lines; no second load of the accounts | +3% to +5%; -2% to +2%. Both were restored. | 3; 6 |
+
+### Results
+
+`ReplicaBenchmark DIRECTORY WORKERS WORKLOAD 40 30000000 4000 12 adaptive_workers=off`, with the options of `bin/benchmark`, on
+tmpfs and eight pinned cores of idle AMD EPYC virtual machines. The two commits of a series ran alternately on one machine.
+Figures are millions of transfers/s. All runs of a workload have the same state hash. `7796655` precedes these changes,
+`eca6cc9` has those of the first three rows, and `b774cb0` has all that were kept.
+
+| Series | Commit | One worker | Four workers | Ratio of medians |
+|---|---|---|---|---|
+| 1, `clearing` | `7796655` | 2.22, 2.02, 2.14, 2.10 | 4.55, 4.35, 3.92, 4.01 | 2.0 |
+| | `eca6cc9` | 2.39, 2.03, 2.22, 2.11 | 5.19, 5.16, 5.25, 4.93 | 2.4 |
+| 2, `clearing` | `7796655` | 2.18, 2.17, 1.79, 1.95, 2.03, 2.08, 2.19 | 4.54, 4.42, 3.57, 4.60, 4.70, 4.37, 4.66 | 2.2 |
+| | `b774cb0` | 1.92, 2.31, 1.80, 1.99, 2.29, 2.07, 2.20 | 4.29, 4.38, 4.65, 4.15, 5.07, 4.96, 4.59 | 2.2 |
+| 3, `clearing` | `eca6cc9` | | 4.80, 4.89, 4.59, 4.86, 5.56, 4.70, 5.33, 4.79 | |
+| | `b774cb0` | | 4.98, 4.76, 4.57, 4.90, 4.66, 5.19, 4.93, 5.56 | |
+| 4, `tight-makers` | `7796655` | 1.79, 1.50, 1.47 | 2.35, 2.65, 1.97 | 1.6 |
+| | `b774cb0` | 1.85, 1.78, 1.69 | 2.88, 2.71, 2.80 | 1.6 |
+
+Series 1 shows a gain of 24% and series 2 none, so whole runs resolve less than the alternation in one process does. Series 3
+checked whether the later commits had lost the gain, and shows no difference. Over all series, four workers went from a median of 4.42
+(11 runs of `7796655`) to 4.76 (15 runs of `b774cb0`), and one worker did not change on `clearing`.
+
+**Four workers still miss the ratio of 2.5.** In series 1 they reached about 2.5 after the first 2 million transfers. Compilation
+costs either mode 0.1 to 0.3 s, which is a tenth of a run with four workers. It comes in three waves, when the first transfer, the
+first queue and the first resolved entry each deoptimize the hot methods. Before the id tasks were split, a worker was idle
+for about 170 us of a slice's 730:
+
+| Phase | Idle time, us |
+|---|---|
+| Parsing and results, which occupy two workers | 39 |
+| The first step, in which one shard has most of the legs to resolve | 23 |
+| The ends of the other five steps, and the starts of all | 76 |
+| The last round's decisions, the publication and the replica's other work | 34 |
+
+On `tight-makers`, the drain that walks the market makers' queues and the publication of their chains are serial, and took
+about 125 ns of an operation's 490.
+
+Not built: scheduling tasks by their dependencies instead of in steps, which could remove at most the second and third rows; and
+decoding the first round while the rest is parsed, which needs the history to reserve and write records concurrently.
+
+### Wrong guesses
+
+- The drain after a round with many unproven operations was expected to tighten later proofs. It made that round's decisions
+  serial, and without it even the workload without FX was no slower.
+- Contention on the pool's counters was suspected. A worker starts its first task 1 to 2 us after the caller; the time is lost at the end of a step.
 
 ## Where workers do not pay
 
