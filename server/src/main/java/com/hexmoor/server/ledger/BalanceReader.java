@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.query.UndoLog;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;

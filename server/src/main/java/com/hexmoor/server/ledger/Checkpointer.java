@@ -4,8 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CheckpointStore;
-import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdIndex;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,9 +4,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.runtime.Padded;
-import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.HistoryRecord;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.List;

@@ -8,7 +8,7 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.Padded;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

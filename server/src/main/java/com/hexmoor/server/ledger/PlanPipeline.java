@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.WorkerPool;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.Arrays;
 import java.util.List;

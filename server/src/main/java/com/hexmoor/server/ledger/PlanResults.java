@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.Padded;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.ResultStream;
 
 /** Records the results of an executed plan that need no graph, on any thread, and lists the other operations. */

@@ -1,8 +1,8 @@
 package com.hexmoor.server.ledger;
 
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdIndex;
 
 /** Executes an input on the node thread, operation by operation. {@link PlanPipeline} gives the same results. */
 final class PlanRunner {

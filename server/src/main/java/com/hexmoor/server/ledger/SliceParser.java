@@ -3,7 +3,7 @@ package com.hexmoor.server.ledger;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CacheLines;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 
 /** Splits a slice into the operations of an input, and reserves their records in the history. */
 final class SliceParser {

@@ -3,7 +3,7 @@ package com.hexmoor.server.query;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.storage.AccountVisitor;
-import com.hexmoor.server.storage.HistoryScanner;
+import com.hexmoor.server.storage.history.HistoryScanner;
 import java.math.BigInteger;
 import java.util.List;
 

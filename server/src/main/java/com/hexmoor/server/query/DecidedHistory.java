@@ -1,7 +1,7 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.storage.HistoryScanner;
+import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -7,8 +7,8 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.storage.HistoryRecord;
-import com.hexmoor.server.storage.HistoryScanner;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.List;
 
 /** Pages of the published order: each ledger's part on a replica, and their merge on a gateway. */

@@ -5,7 +5,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryRecord;
 
 /** Decodes history records at or below the decided position. */
 final class RecordDecoder {

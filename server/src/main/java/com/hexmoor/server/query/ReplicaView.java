@@ -1,7 +1,7 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.server.storage.AccountVisitor;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import java.math.BigInteger;
 import java.util.function.LongConsumer;
 

@@ -3,8 +3,8 @@ package com.hexmoor.server.query;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.server.storage.HistoryScanner;
-import com.hexmoor.server.storage.HistorySummaryFile;
+import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.history.HistorySummaryFile;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 

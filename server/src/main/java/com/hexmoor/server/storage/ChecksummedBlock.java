@@ -10,18 +10,18 @@ import java.util.zip.CRC32C;
  * The framing of checkpoint and id run files: payload length (4 bytes), checksum (4 bytes), payload. The checksum is
  * the payload's CRC32C combined with the block's file offset, so a block at the wrong offset is invalid.
  */
-final class ChecksummedBlock {
-    static final int HEADER_BYTES = 8;
+public final class ChecksummedBlock {
+    public static final int HEADER_BYTES = 8;
 
     private ChecksummedBlock() {}
 
     /** Reserves a block's header in output, and returns the block's offset there. */
-    static int begin(ByteWriter output) {
+    public static int begin(ByteWriter output) {
         return output.reserve(HEADER_BYTES);
     }
 
     /** Completes the block that starts at offset and extends to the end of output. */
-    static void seal(ByteWriter output, int offset, long fileOffset) {
+    public static void seal(ByteWriter output, int offset, long fileOffset) {
         int payloadLength = output.getLength() - offset - HEADER_BYTES;
         byte[] bytes = output.getArray();
         Bytes.putInt(bytes, offset, payloadLength);
@@ -29,7 +29,7 @@ final class ChecksummedBlock {
     }
 
     /** Checks the block of blockBytes, header included, at offset in bytes. */
-    static void verify(byte[] bytes, int offset, int blockBytes, String path, long fileOffset) {
+    public static void verify(byte[] bytes, int offset, int blockBytes, String path, long fileOffset) {
         int payloadLength = blockBytes - HEADER_BYTES;
         if (Bytes.getInt(bytes, offset) != payloadLength
                 || Bytes.getInt(bytes, offset + Integer.BYTES)
@@ -39,7 +39,7 @@ final class ChecksummedBlock {
     }
 
     /** Reads and checks the block at fileOffset, and returns it with its header. */
-    static byte[] read(DiskFile file, String path, long fileOffset) {
+    public static byte[] read(DiskFile file, String path, long fileOffset) {
         byte[] header = new byte[HEADER_BYTES];
         readFully(file, path, fileOffset, header, HEADER_BYTES);
         int blockBytes = Bytes.getInt(header, 0) + HEADER_BYTES;
@@ -52,7 +52,7 @@ final class ChecksummedBlock {
         return block;
     }
 
-    static void readFully(DiskFile file, String path, long fileOffset, byte[] target, int length) {
+    public static void readFully(DiskFile file, String path, long fileOffset, byte[] target, int length) {
         if (file.read(fileOffset, target, 0, length) != length) {
             throw new CorruptDataException("file " + path + " ends before offset=" + (fileOffset + length));
         }

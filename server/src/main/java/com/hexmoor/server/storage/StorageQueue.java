@@ -11,23 +11,23 @@ import org.jspecify.annotations.Nullable;
  * A background queue for a store that may be closed, and its directory reused, while tasks are outstanding. After
  * {@link #close} or a task's {@link CorruptDataException}, later tasks and completions are dropped.
  */
-final class StorageQueue {
+public final class StorageQueue {
     private final NodeRuntime runtime;
     private final String name;
     private final AtomicReference<@Nullable CorruptDataException> corruption = new AtomicReference<>();
     private @Nullable BackgroundQueue queue;
     private volatile boolean isClosed;
 
-    StorageQueue(NodeRuntime runtime, String name) {
+    public StorageQueue(NodeRuntime runtime, String name) {
         this.runtime = runtime;
         this.name = name;
     }
 
-    void execute(Runnable task) {
+    public void execute(Runnable task) {
         execute(task, () -> {});
     }
 
-    void execute(Runnable task, Runnable onCompleted) {
+    public void execute(Runnable task, Runnable onCompleted) {
         if (queue == null) {
             queue = runtime.createBackgroundQueue(name);
         }
@@ -39,14 +39,14 @@ final class StorageQueue {
     }
 
     /** Runs a task's file creation, rename or deletion, unless the directory may already have a new owner. */
-    synchronized void changeDirectory(Runnable change) {
+    public synchronized void changeDirectory(Runnable change) {
         if (!isClosed) {
             change.run();
         }
     }
 
     /** Creates an empty file from a task; returns null after {@link #close}. */
-    synchronized @Nullable DiskFile createFile(String path) {
+    public synchronized @Nullable DiskFile createFile(String path) {
         if (isClosed) {
             return null;
         }
@@ -55,7 +55,7 @@ final class StorageQueue {
     }
 
     /** Runs release after the tasks queued so far, even if the store is closed by then. */
-    void releaseAfterTasks(Runnable release) {
+    public void releaseAfterTasks(Runnable release) {
         if (queue == null) {
             release.run();
         } else {
@@ -63,14 +63,14 @@ final class StorageQueue {
         }
     }
 
-    void throwIfCorrupt() {
+    public void throwIfCorrupt() {
         CorruptDataException exception = corruption.get();
         if (exception != null) {
             throw exception;
         }
     }
 
-    synchronized void close() {
+    public synchronized void close() {
         isClosed = true;
     }
 

@@ -16,7 +16,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;

@@ -4,7 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountVisitor;
-import com.hexmoor.server.storage.History;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.LogCursor;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.storage.History;
-import com.hexmoor.server.storage.HistoryScanner;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.wire.LogCursor;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.ids.IdIndex;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

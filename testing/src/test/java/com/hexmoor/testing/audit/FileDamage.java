@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

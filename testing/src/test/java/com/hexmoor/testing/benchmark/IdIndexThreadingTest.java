@@ -3,7 +3,7 @@ package com.hexmoor.testing.benchmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.IdIndex;
+import com.hexmoor.server.storage.ids.IdIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

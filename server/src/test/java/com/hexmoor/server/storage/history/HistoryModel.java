@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,11 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -1,9 +1,11 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.DiskReserve;
+import com.hexmoor.server.storage.StorageQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

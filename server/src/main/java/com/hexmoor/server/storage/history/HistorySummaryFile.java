@@ -1,9 +1,10 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;

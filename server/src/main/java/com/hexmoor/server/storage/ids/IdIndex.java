@@ -1,7 +1,8 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.StorageQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 /** Entries of the id index that can be read by key range. A key is the leading {@link #KEY_BITS} of an id's hash. */
 interface IdSource {

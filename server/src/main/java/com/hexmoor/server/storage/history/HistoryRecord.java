@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;

@@ -1,10 +1,11 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.Arrays;
 
 /** An immutable file of id entries sorted by key, with its block index in memory. Any thread may read it. */

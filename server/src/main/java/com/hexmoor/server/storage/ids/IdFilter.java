@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;

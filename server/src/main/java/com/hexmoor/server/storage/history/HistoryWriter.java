@@ -1,7 +1,7 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.HistoryFiles.IndexEntry;
+import com.hexmoor.server.storage.history.HistoryFiles.IndexEntry;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;

@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +9,8 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.Scheduler;
-import com.hexmoor.server.storage.HistoryModel.Entry;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.storage.history.HistoryModel.Entry;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,10 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.storage.StorageQueue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

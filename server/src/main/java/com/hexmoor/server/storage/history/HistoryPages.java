@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.history;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

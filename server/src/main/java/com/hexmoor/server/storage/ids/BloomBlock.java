@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.storage.ids;
 
 /** One cache line of a blocked Bloom filter: eight words, in each of which a key sets one bit. */
 final class BloomBlock {
