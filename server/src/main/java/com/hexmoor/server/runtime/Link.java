@@ -10,7 +10,13 @@ public interface Link {
     /** The peer index of a client's link. */
     int CLIENT = -1;
 
+    /** The production value of {@link #getMaxMessageBytes}, which senders must use instead. */
     int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Returns the size above which {@link #send} throws. A sender splits what does not fit. */
+    default int getMaxMessageBytes() {
+        return MAX_MESSAGE_BYTES;
+    }
 
     /** Returns the peer's node index, or {@link #CLIENT}. */
     int getPeer();

@@ -22,6 +22,11 @@ public interface NodeRuntime {
     /** Starts a new link to the node with index peer. Messages may be sent at once. */
     Link connect(int peer);
 
+    /** Returns {@link Link#getMaxMessageBytes} of every link between nodes: at least 8 KiB, and enough for any batch. */
+    default int getMaxMessageBytes() {
+        return Link.MAX_MESSAGE_BYTES;
+    }
+
     Disk getDisk();
 
     /** Creates a queue of tasks that run off the node thread, one at a time and in order. */

@@ -40,9 +40,15 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public int getMaxMessageBytes() {
+        return peer == CLIENT || owner.getAddress() == CLIENT ? MAX_MESSAGE_BYTES : network.getMaxMessageBytes();
+    }
+
+    @Override
     public void send(byte[] bytes, int offset, int length) {
-        if (length > MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException("message length=" + length + " exceeds " + MAX_MESSAGE_BYTES);
+        if (length > getMaxMessageBytes()) {
+            throw new IllegalArgumentException("message type=%d has length=%d above limit=%d"
+                    .formatted(bytes[offset], length, getMaxMessageBytes()));
         }
         if (open) {
             inFlightBytes += length;

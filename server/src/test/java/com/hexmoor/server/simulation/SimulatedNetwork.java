@@ -22,6 +22,7 @@ public final class SimulatedNetwork {
     private final long[] extraLatencyNanos;
     private long meanLatencyNanos = 200 * Scheduler.MICROSECOND;
     private long socketBufferBytes = 64 << 10;
+    private int maxMessageBytes = Link.MAX_MESSAGE_BYTES;
 
     SimulatedNetwork(SimulatedCluster cluster, Scheduler scheduler, int nodeCount) {
         this.cluster = cluster;
@@ -52,6 +53,15 @@ public final class SimulatedNetwork {
     /** Sets how many bytes may be in flight before {@link Link#getQueuedBytes} counts them. */
     public void setSocketBufferBytes(long socketBufferBytes) {
         this.socketBufferBytes = socketBufferBytes;
+    }
+
+    public int getMaxMessageBytes() {
+        return maxMessageBytes;
+    }
+
+    /** Sets the size limit of a message between nodes. Call it before any node starts. */
+    public void setMaxMessageBytes(int maxMessageBytes) {
+        this.maxMessageBytes = maxMessageBytes;
     }
 
     /** Holds back everything from source to target, until a matching {@link #unblock}. */

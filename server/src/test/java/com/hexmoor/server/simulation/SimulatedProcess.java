@@ -106,6 +106,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     @Override
+    public int getMaxMessageBytes() {
+        return cluster.getNetwork().getMaxMessageBytes();
+    }
+
+    @Override
     public long getMemoryBytes() {
         return machine.getMemoryBytes();
     }

@@ -5,6 +5,7 @@ import static com.hexmoor.server.simulation.Scheduler.MICROSECOND;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -24,6 +25,13 @@ final class ClusterGenerator {
     /** With this value, the regression seeds up to 5008617 draw no scale-out feature, as when they failed. */
     private static final long SCALE_OUT_SALT = 17L << 40;
 
+    private static final long MESSAGE_LIMIT_SALT = 19L << 40;
+    private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0;
+
+    /** An override that only the simulator has: the size limit of a message between nodes. */
+    private static final String MAX_MESSAGE_BYTES = "max_message_bytes";
+
+    private final RandomChoices messageLimitRandom;
     private final RandomChoices random;
 
     /** A separate source, so that a seed without scale-out features has the same draws as if they did not exist. */
@@ -33,6 +41,7 @@ final class ClusterGenerator {
 
     ClusterGenerator(RandomChoices random, long seed) {
         this.random = random;
+        messageLimitRandom = new RandomChoices(new SplittableRandom(seed ^ MESSAGE_LIMIT_SALT).split());
         scaleOutRandom = new RandomChoices(new SplittableRandom(seed ^ SCALE_OUT_SALT).split());
     }
 
@@ -51,9 +60,11 @@ final class ClusterGenerator {
                 leafRelaysPerZone);
         drawSettings(scenario);
         settings.putAll(overrides);
+        int maxMessageBytes = drawMessageLimit();
         var cluster = new SimulatedCluster(
                 random.source().nextLong(),
                 topology.createCluster(new UUID(0, 1), TokenSecrets.hashSecret(ADMIN_TOKEN), new Settings(settings)));
+        cluster.getNetwork().setMaxMessageBytes(maxMessageBytes);
         cluster.getNetwork().setMeanLatencyNanos(random.drawLogUniform(50, 5000) * MICROSECOND);
         cluster.getNetwork().setSocketBufferBytes(random.drawLogUniform(64, 1 << 16));
         for (SimulatedMachine machine : cluster.getMachines()) {
@@ -61,6 +72,20 @@ final class ClusterGenerator {
             machine.setTaskDelayNanos(random.drawLogUniform(20, 5000) * MICROSECOND);
         }
         return cluster;
+    }
+
+    /** Returns the message size limit, and lowers the settings whose valid ranges depend on it. */
+    private int drawMessageLimit() {
+        String override = settings.remove(MAX_MESSAGE_BYTES);
+        if (override == null && !messageLimitRandom.drawChance(SMALL_MESSAGE_LIMIT_PROBABILITY)) {
+            return Link.MAX_MESSAGE_BYTES;
+        }
+        long limit = override == null ? messageLimitRandom.drawLogUniform(8 << 10, 32 << 10) : Long.parseLong(override);
+        for (String name :
+                List.of("batch_max_bytes", "slice_max_bytes", "gateway_chunk_bytes", "history_fetch_bytes")) {
+            settings.computeIfPresent(name, (_, value) -> Long.toString(Math.min(Long.parseLong(value), limit / 8)));
+        }
+        return Math.toIntExact(limit);
     }
 
     /** Enables leaf relays, copies of small chunks, or both. Returns the leaf relay count of a zone. */
