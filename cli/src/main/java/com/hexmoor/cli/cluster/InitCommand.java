@@ -1,11 +1,11 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.process.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

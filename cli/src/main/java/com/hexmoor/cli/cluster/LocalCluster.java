@@ -1,5 +1,6 @@
 package com.hexmoor.cli.cluster;
 
+import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
@@ -7,7 +8,6 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.process.ClusterInitializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;

@@ -1,10 +1,10 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.process.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

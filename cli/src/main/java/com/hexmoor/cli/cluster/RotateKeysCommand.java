@@ -1,9 +1,9 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.bootstrap.ClusterInitializer;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
-import com.hexmoor.server.process.ClusterInitializer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,7 +1,7 @@
 package com.hexmoor.cli.cluster;
 
 import com.hexmoor.cli.ClusterDirectory;
-import com.hexmoor.server.process.ClusterStatus;
+import com.hexmoor.server.monitoring.ClusterStatus;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -2,9 +2,9 @@ package com.hexmoor.cli.cluster;
 
 import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.process.ClusterStatus;
-import com.hexmoor.server.process.ClusterStatus.NodeReport;
-import com.hexmoor.server.process.ClusterStatus.ReplicaReport;
+import com.hexmoor.server.monitoring.ClusterStatus;
+import com.hexmoor.server.monitoring.ClusterStatus.NodeReport;
+import com.hexmoor.server.monitoring.ClusterStatus.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

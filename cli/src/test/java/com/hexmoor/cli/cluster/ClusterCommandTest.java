@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.process.DataDirectory;
+import com.hexmoor.server.process.disk.DataDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -22,7 +22,6 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.StatementQuery;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
-import com.hexmoor.server.process.HttpResponses;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import com.hexmoor.client.GatewayTransport;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.process.ClientConnector;
+import com.hexmoor.server.process.net.ClientConnector;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,6 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.json.JsonOutput.ValueWriter;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.server.process.HttpResponses;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;

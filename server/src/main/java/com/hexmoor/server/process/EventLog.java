@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one JSON object for each event. A background thread writes, so that a stalled disk cannot block a node. */
-final class EventLog {
+public final class EventLog {
     private static final int QUEUE_CAPACITY = 4096;
 
     private final String nodeId;
@@ -27,13 +27,13 @@ final class EventLog {
             new DefaultThreadFactory("log", true),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
-    EventLog(String nodeId, Level minLevel, PrintStream output) {
+    public EventLog(String nodeId, Level minLevel, PrintStream output) {
         this.nodeId = nodeId;
         this.minLevel = minLevel;
         this.output = output;
     }
 
-    void log(Level level, String event, @Nullable Object... fields) {
+    public void log(Level level, String event, @Nullable Object... fields) {
         if (level.getSeverity() < minLevel.getSeverity()) {
             return;
         }
@@ -45,7 +45,7 @@ final class EventLog {
     }
 
     /** Writes the queued events, waiting for a second at most, and discards later ones. */
-    void close() {
+    public void close() {
         writer.shutdown();
         try {
             writer.awaitTermination(1, TimeUnit.SECONDS);

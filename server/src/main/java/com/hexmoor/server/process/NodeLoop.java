@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The node thread. Each iteration polls its own sockets, runs the posted tasks, calls the node's doWork, and flushes
  * each link that was written to, so that a link costs one system call an iteration.
  */
-final class NodeLoop {
+public final class NodeLoop {
     /** Bounds how long a backlog of messages delays timers and output. */
     private static final long MAX_DRAIN_NANOS = 10_000_000;
 
@@ -38,7 +38,7 @@ final class NodeLoop {
     private long busyNanos;
     private long iterationCount;
 
-    NodeLoop(Consumer<Throwable> onFatalError) {
+    public NodeLoop(Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
         thread = new DefaultThreadFactory("node", true).newThread(this::run);
         eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
@@ -46,50 +46,50 @@ final class NodeLoop {
     }
 
     /** Returns monotonic time, which is positive. */
-    static long getNanoTime() {
+    public static long getNanoTime() {
         return System.nanoTime() - ORIGIN_NANOS;
     }
 
-    EventLoop getEventLoop() {
+    public EventLoop getEventLoop() {
         return eventLoop;
     }
 
     /** Creates the doWork function on the node thread. Until then sockets are served and posted tasks wait. */
-    void startWork(Supplier<LongUnaryOperator> factory) {
+    public void startWork(Supplier<LongUnaryOperator> factory) {
         workFactory = factory;
         eventLoop.execute(() -> {});
     }
 
     /** Runs task on the node thread, outside any call into the node, and doWork after it. Thread-safe. */
-    void post(Runnable task) {
+    public void post(Runnable task) {
         inbox.add(task);
         if (!eventLoop.inEventLoop() && !isWakeupPending.getAndSet(true) && !isStopping) {
             eventLoop.execute(() -> isWakeupPending.set(false));
         }
     }
 
-    <T> CompletableFuture<T> compute(Supplier<T> task) {
+    public <T> CompletableFuture<T> compute(Supplier<T> task) {
         var result = new CompletableFuture<T>();
         post(() -> result.complete(task.get()));
         return result;
     }
 
     /** Runs flush at the end of this iteration. */
-    void scheduleFlush(Runnable flush) {
+    public void scheduleFlush(Runnable flush) {
         flushes.add(flush);
     }
 
     /** Returns the time in node logic and in flushes. Node thread only, like {@link #getIterationCount}. */
-    long getBusyNanos() {
+    public long getBusyNanos() {
         return busyNanos;
     }
 
-    long getIterationCount() {
+    public long getIterationCount() {
         return iterationCount;
     }
 
     /** Ends the thread after its current iteration, and closes its sockets. */
-    void stop() throws InterruptedException {
+    public void stop() throws InterruptedException {
         post(() -> isStopping = true);
         thread.join();
     }

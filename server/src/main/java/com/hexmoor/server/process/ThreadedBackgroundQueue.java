@@ -7,14 +7,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A background queue with its own thread, which ends when idle, so that a discarded queue needs no closing. */
-final class ThreadedBackgroundQueue implements BackgroundQueue {
+public final class ThreadedBackgroundQueue implements BackgroundQueue {
     private static final long IDLE_TIMEOUT_SECONDS = 30;
 
     private final NodeLoop loop;
     private final Consumer<Throwable> onFatalError;
     private final ThreadPoolExecutor executor;
 
-    ThreadedBackgroundQueue(String name, NodeLoop loop, Consumer<Throwable> onFatalError) {
+    public ThreadedBackgroundQueue(String name, NodeLoop loop, Consumer<Throwable> onFatalError) {
         this.loop = loop;
         this.onFatalError = onFatalError;
         executor = new ThreadPoolExecutor(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * keeps a task's data in one core's cache, and then takes unclaimed ones, so a late thread delays nothing.
  */
 public final class ThreadedWorkerPool implements WorkerPool {
-    static final int MAX_WORKER_COUNT = 8;
+    public static final int MAX_WORKER_COUNT = 8;
 
     /** Bridges the gaps between the passes of one slice, where parking would cost the caller 25 us for each wakeup. */
     private static final long POLL_NANOS = 250_000;

@@ -2,7 +2,6 @@ package com.hexmoor.testing.architecture;
 
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -72,6 +71,7 @@ class ArchitectureTest {
                         "javax.net..",
                         "io.netty..",
                         "com.hexmoor.server.process..",
+                        "com.hexmoor.server.monitoring..",
                         "com.hexmoor.server.http..")
                 .check(CLASSES);
     }
@@ -103,11 +103,8 @@ class ArchitectureTest {
     }
 
     @Test
-    void nodeLogicPackagesHaveNoCycle() {
-        slices().matching("com.hexmoor.server.(*)..")
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES.that(resideInAnyPackage(NODE_LOGIC)));
+    void serverPackagesHaveNoCycle() {
+        slices().matching("com.hexmoor.server.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

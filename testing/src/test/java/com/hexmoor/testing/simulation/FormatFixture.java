@@ -16,7 +16,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
-import com.hexmoor.server.process.DataDirectory;
+import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedCluster;

@@ -1,0 +1,84 @@
+package com.hexmoor.server.bootstrap;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.ClusterValidator;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.process.tls.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** Writes the configuration, keys and first token of a cluster. */
+public final class ClusterInitializer {
+    private static final Pattern ENDPOINT_LINES = Pattern.compile("(?ms)^(http_)?endpoints\\s*=\\s*\\[.*?]\\s*$\\R?");
+
+    /** Builds a cluster's description from the values that the initializer generates. */
+    public interface Plan {
+        ClusterConfig createCluster(UUID clusterId, String adminTokenHash);
+    }
+
+    private ClusterInitializer() {}
+
+    public static ClusterConfig initialize(ClusterFiles files, Plan plan) {
+        for (Path file : List.of(files.getClusterFile(), files.getClientFile())) {
+            if (Files.exists(file)) {
+                throw new IllegalArgumentException(file + " already exists; choose another directory with -d");
+            }
+        }
+        String token = TokenSecrets.createSecret(new SecureRandom());
+        ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
+        ClusterValidator.validate(cluster);
+        createKeys(files, cluster);
+        // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
+        Path authorityFile = files.getAuthorityCertificateFile();
+        boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);
+        String caFile = (isLocal ? authorityFile.toAbsolutePath() : authorityFile.getFileName()).toString();
+        ClusterFiles.writeSecret(
+                files.getClientFile(),
+                formatEndpoints(cluster) + "token = " + ClusterToml.quote(token) + "\nca_file = "
+                        + ClusterToml.quote(caFile) + "\n");
+        ClusterToml.write(files.getClusterFile(), cluster);
+        return cluster;
+    }
+
+    /** Writes a new authority and a key for every node. Nodes with these keys refuse all earlier ones. */
+    public static void createKeys(ClusterFiles files, ClusterConfig cluster) {
+        CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
+        cluster.nodes().parallelStream().forEach(authority::issueNodeKey);
+    }
+
+    /** Records the new address of a node, and issues its key. */
+    public static void updateNode(ClusterFiles files, ClusterConfig cluster, NodeConfig node) throws IOException {
+        List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
+        nodes.set(node.index(), node);
+        ClusterConfig updated = cluster.withNodes(nodes);
+        ClusterValidator.validate(updated);
+        new CertificateAuthority(files, cluster.clusterId()).issueNodeKey(node);
+        ClusterToml.write(files.getClusterFile(), updated);
+        if (node.role() == Role.GATEWAY && Files.exists(files.getClientFile())) {
+            String otherLines = ENDPOINT_LINES
+                    .matcher(Files.readString(files.getClientFile()))
+                    .replaceAll("");
+            ClusterFiles.writeSecret(files.getClientFile(), formatEndpoints(updated) + otherLines);
+        }
+    }
+
+    private static String formatEndpoints(ClusterConfig cluster) {
+        List<NodeConfig> gateways = cluster.findNodes(Role.GATEWAY);
+        List<String> urls = gateways.stream().map(NodeConfig::getHttpUrl).toList();
+        List<String> addresses = gateways.stream()
+                .map(node -> node.formatAddress(node.clientPort()))
+                .toList();
+        return "http_endpoints = " + ClusterToml.quoteAll(urls) + "\nendpoints = " + ClusterToml.quoteAll(addresses)
+                + "\n";
+    }
+}

@@ -1,0 +1,99 @@
+package com.hexmoor.server.bootstrap;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.ClusterValidator;
+import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.disk.SyncFailure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.security.Security;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Runs one node as this process, until a signal or a fatal error ends it. */
+public final class NodeMain {
+    /** The exit code after a broken invariant or a failed write, which a restart may cure. */
+    private static final int FATAL_ERROR_EXIT_CODE = 70;
+
+    /** deploy/hexmoor@.service does not restart a node after this exit code. */
+    private static final int SYNC_FAILURE_EXIT_CODE = 74;
+
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 15;
+
+    /** Lets the I/O threads send the node's last messages. */
+    private static final long SHUTDOWN_FLUSH_NANOS = 50_000_000;
+
+    private NodeMain() {}
+
+    /** The entry point of a local cluster's nodes, which skips the command-line parser: DIRECTORY ID DATA_DIRECTORY. */
+    public static void main(String[] arguments) throws InterruptedException {
+        try {
+            run(new ClusterFiles(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]), Map.of());
+        } catch (IOException | RuntimeException e) {
+            System.err.println("hexmoor: " + (e instanceof IllegalArgumentException ? e.getMessage() : e));
+            System.exit(1);
+        }
+    }
+
+    /** Throws if the node cannot start, and otherwise never returns. */
+    public static void run(ClusterFiles files, String nodeId, Path dataDirectory, Map<String, String> overrides)
+            throws IOException, InterruptedException {
+        // By default the JVM remembers a replaced machine's old address for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+        System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+        ClusterConfig stored = ClusterToml.read(files.getClusterFile());
+        ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(overrides));
+        ClusterValidator.validateSettings(cluster);
+        String level = cluster.settings().getString("log_level", "info");
+        var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
+        var process = new NodeProcess(
+                files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
+        process.start(NodeFactory::createNode);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
+        new CountDownLatch(1).await();
+    }
+
+    private static void shutDown(NodeProcess process, EventLog log) {
+        log.log(Level.INFO, "node_stopping");
+        boolean isGraceful = process.shutDown()
+                .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        LockSupport.parkNanos(SHUTDOWN_FLUSH_NANOS);
+        log.log(Level.INFO, "node_stopped", "graceful", isGraceful);
+        log.close();
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** Stops at once and without shutdown hooks, because the node's state can no longer be trusted. */
+    private static void halt(EventLog log, Throwable failure) {
+        try {
+            var stackTrace = new StringWriter();
+            failure.printStackTrace(new PrintWriter(stackTrace));
+            log.log(
+                    Level.ERROR,
+                    "fatal_error",
+                    "cause",
+                    failure,
+                    "thread",
+                    Thread.currentThread().getName(),
+                    "stack_trace",
+                    stackTrace);
+            log.close();
+            System.err.println("hexmoor: stopped by a fatal error: " + failure);
+        } finally {
+            Runtime.getRuntime().halt(failure instanceof SyncFailure ? SYNC_FAILURE_EXIT_CODE : FATAL_ERROR_EXIT_CODE);
+        }
+    }
+}

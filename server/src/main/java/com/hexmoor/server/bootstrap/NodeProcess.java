@@ -1,0 +1,269 @@
+package com.hexmoor.server.bootstrap;
+
+import com.hexmoor.client.Sockets;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.http.HttpApi;
+import com.hexmoor.server.http.HttpBodyAggregator;
+import com.hexmoor.server.http.HttpConnection;
+import com.hexmoor.server.http.HttpRoutes;
+import com.hexmoor.server.monitoring.ControlClient;
+import com.hexmoor.server.monitoring.ControlServer;
+import com.hexmoor.server.monitoring.OperationsRoutes;
+import com.hexmoor.server.monitoring.TokenChecker;
+import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.process.ThreadedBackgroundQueue;
+import com.hexmoor.server.process.ThreadedWorkerPool;
+import com.hexmoor.server.process.disk.DataDirectory;
+import com.hexmoor.server.process.metrics.MetricRegistry;
+import com.hexmoor.server.process.metrics.ProcessMetrics;
+import com.hexmoor.server.process.net.ClientConnector;
+import com.hexmoor.server.process.net.InProcessLink;
+import com.hexmoor.server.process.net.LinkPurpose;
+import com.hexmoor.server.process.net.ManagedLink;
+import com.hexmoor.server.process.net.Transport;
+import com.hexmoor.server.process.tls.TlsContexts;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.WorkerPool;
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The production runtime of one node: real time, sockets, files and threads. */
+final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
+    private static final int MAX_IO_THREADS = 8;
+
+    private final ClusterConfig cluster;
+    private final NodeConfig self;
+    private final EventLog log;
+    private final Consumer<Throwable> onFatalError;
+    private final DataDirectory disk;
+    private final WorkerPool workers;
+    private final int ioThreadCount;
+    private final Transport transport;
+    private final NodeLoop loop;
+    private final MetricRegistry metrics = new MetricRegistry();
+
+    /** Nodes draw session ids and token secrets from it. */
+    private final RandomGenerator random = new SecureRandom();
+
+    private @Nullable Node node;
+
+    /** @param onFatalError must stop the process, except in tests */
+    NodeProcess(
+            ClusterFiles files,
+            ClusterConfig cluster,
+            NodeConfig self,
+            Path dataDirectory,
+            EventLog log,
+            Consumer<Throwable> onFatalError)
+            throws IOException {
+        this.cluster = cluster;
+        this.self = self;
+        this.log = log;
+        this.onFatalError = onFatalError;
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // A replica has few sockets and needs its cores for workers; the other roles spend theirs on sockets.
+        boolean hostsReplicas = self.role().hostsReplicas();
+        int defaultWorkerCount = coreCount <= 2 ? 1 : Math.min(coreCount - 1, ThreadedWorkerPool.MAX_WORKER_COUNT);
+        workers = new ThreadedWorkerPool(hostsReplicas ? cluster.settings().getInt("workers", defaultWorkerCount) : 1);
+        ioThreadCount = cluster.settings()
+                .getInt(
+                        "io_threads",
+                        hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
+        disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
+        transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
+        loop = transport.getLoop();
+    }
+
+    /** Binds the ports, and then creates the node on its thread. */
+    void start(Function<NodeRuntime, Node> nodeFactory) {
+        ClientConnector connector = InProcessLink.createConnector(loop, this);
+        var control = new ControlClient(transport);
+        var tokens = new TokenChecker(transport, self, connector, control);
+        var controlServer = new ControlServer(loop, this::getStatus, tokens);
+        transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
+        listenForClients(connector, new OperationsRoutes(transport, this::getStatus, metrics, tokens, control));
+        log(
+                Level.INFO,
+                "node_starting",
+                "role",
+                self.role().getName(),
+                "address",
+                self.formatAddress(self.port()),
+                "workers",
+                workers.getWorkerCount(),
+                "io_threads",
+                ioThreadCount,
+                "heap_bytes",
+                getMemoryBytes(),
+                "transport",
+                Sockets.getTransportName(),
+                "tls",
+                TlsContexts.selectProvider(cluster.settings()));
+        loop.startWork(() -> {
+            ProcessMetrics.registerAll(this, transport, this::getStatus);
+            node = nodeFactory.apply(this);
+            return node::doWork;
+        });
+    }
+
+    /** Asks the node to stop; the future completes after its last messages have been passed to the sockets. */
+    CompletableFuture<Boolean> shutDown() {
+        var stopped = new CompletableFuture<Boolean>();
+        loop.post(() -> getNode().shutDown(() -> loop.scheduleFlush(() -> loop.post(() -> stopped.complete(true)))));
+        return stopped;
+    }
+
+    /** Closes the sockets and releases the data directory. */
+    void close() throws IOException, InterruptedException {
+        transport.close();
+        disk.close();
+    }
+
+    NodeLoop getLoop() {
+        return loop;
+    }
+
+    private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
+        Settings settings = cluster.settings();
+        boolean isGateway = self.role() == Role.GATEWAY;
+        var connections = new Semaphore(isGateway ? getMaxClientConnections() : 256);
+        int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
+        var budget = new Semaphore(
+                settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
+        Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
+        transport.listenForHttp(connections, channel -> {
+            HttpRoutes routes = routesByThread.computeIfAbsent(
+                    channel.eventLoop(),
+                    eventLoop -> operations.createRoutes(
+                            isGateway ? new HttpApi(connector, eventLoop) : HttpRoutes.NOT_FOUND));
+            HttpConnection.install(channel, new HttpBodyAggregator(maxBodyBytes, budget), routes, log);
+        });
+        if (isGateway) {
+            transport.listenForClients(connections, budget, this);
+        }
+    }
+
+    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off. */
+    private int getMaxClientConnections() {
+        long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        long availableCount = Math.max(
+                descriptorCount / 2,
+                descriptorCount - 512 - 4L * cluster.nodes().size());
+        return (int) Math.min(cluster.settings().getInt("max_client_connections", 16_384), availableCount);
+    }
+
+    private Node getNode() {
+        return Objects.requireNonNull(node, "posted tasks run only after the node is created");
+    }
+
+    private NodeStatus getStatus() {
+        return getNode().getStatus();
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        try {
+            getNode().onMessage(link, message);
+        } catch (MalformedDataException e) {
+            if (link.getPeer() != Link.CLIENT) {
+                throw e;
+            }
+            log(Level.DEBUG, "client_frame_malformed", "cause", e);
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        getNode().onClosed(link);
+    }
+
+    @Override
+    public ClusterConfig getCluster() {
+        return cluster;
+    }
+
+    @Override
+    public NodeConfig getSelf() {
+        return self;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return NodeLoop.getNanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Link connect(int peer) {
+        return transport.connect(peer, LinkPurpose.NODE, this);
+    }
+
+    @Override
+    public Disk getDisk() {
+        return disk;
+    }
+
+    @Override
+    public BackgroundQueue createBackgroundQueue(String name) {
+        return new ThreadedBackgroundQueue(name, loop, onFatalError);
+    }
+
+    @Override
+    public WorkerPool getWorkers() {
+        return workers;
+    }
+
+    @Override
+    public long getMemoryBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public void log(Level level, String event, Object... fields) {
+        log.log(level, event, fields);
+    }
+
+    @Override
+    public void registerMetric(String name, String help, DoubleSupplier value, String... labels) {
+        metrics.register(name, help, value, labels);
+    }
+}

@@ -1,0 +1,45 @@
+package com.hexmoor.server.monitoring;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.util.List;
+
+/** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
+public record ClusterStatus(List<NodeReport> nodes) {
+    /** One node; if it is not up, only its identity is meaningful. */
+    public record NodeReport(
+            String id,
+            String role,
+            int zone,
+            boolean up,
+            boolean ready,
+            boolean leader,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long position,
+            List<String> ledgers,
+            List<ReplicaReport> replicas,
+            List<String> problems) {}
+
+    /** One replica; see {@link NodeStatus.Replica}. */
+    public record ReplicaReport(
+            String ledger,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long position,
+            String stateHash,
+            long waitingCount) {}
+
+    public String toJson() {
+        return Mapper.INSTANCE.valueToTree(this).toString();
+    }
+
+    public static ClusterStatus parseJson(String json) throws IOException {
+        return Mapper.INSTANCE.readValue(json, ClusterStatus.class);
+    }
+
+    private static final class Mapper {
+        static final ObjectMapper INSTANCE = new ObjectMapper()
+                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    }
+}

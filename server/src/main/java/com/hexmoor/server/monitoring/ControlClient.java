@@ -1,0 +1,81 @@
+package com.hexmoor.server.monitoring;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.process.net.LinkPurpose;
+import com.hexmoor.server.process.net.ManagedLink;
+import com.hexmoor.server.process.net.Transport;
+import com.hexmoor.server.runtime.Link;
+import java.nio.channels.ClosedChannelException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Sends control requests, on links that it opens on demand and closes when they are unused. */
+public final class ControlClient {
+    private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    private final Transport transport;
+    private final Map<Integer, Connection> connections = new HashMap<>();
+    private long lastRequestId;
+
+    public ControlClient(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** Returns the reply's body, or fails when the link closes. Thread-safe. */
+    CompletableFuture<ByteReader> sendRequest(int peer, ByteWriter request) {
+        var reply = new CompletableFuture<ByteReader>();
+        transport.getLoop().post(() -> {
+            Connection connection = connections.get(peer);
+            if (connection == null || !connection.link.isOpen()) {
+                connection = new Connection(peer);
+                connections.put(peer, connection);
+            }
+            connection.isUsed = true;
+            connection.replies.put(++lastRequestId, reply);
+            connection.link.send(new ByteWriter().writeVarint(lastRequestId).writeBytes(request));
+        });
+        return reply;
+    }
+
+    private final class Connection implements ManagedLink.Listener {
+        final Map<Long, CompletableFuture<ByteReader>> replies = new HashMap<>();
+        final Link link;
+        final Future<?> idleTimer;
+        boolean isUsed;
+
+        Connection(int peer) {
+            link = transport.connect(peer, LinkPurpose.CONTROL, this);
+            idleTimer = transport
+                    .getLoop()
+                    .getEventLoop()
+                    .scheduleWithFixedDelay(
+                            this::closeIfUnused, IDLE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+
+        @Override
+        public void onMessage(Link source, ByteReader message) {
+            CompletableFuture<ByteReader> reply = replies.remove(message.readVarint());
+            if (reply != null) {
+                reply.complete(message);
+            }
+        }
+
+        @Override
+        public void onClosed(Link source) {
+            idleTimer.cancel(false);
+            replies.values().forEach(reply -> reply.completeExceptionally(new ClosedChannelException()));
+            replies.clear();
+        }
+
+        private void closeIfUnused() {
+            if (!isUsed) {
+                link.close();
+            }
+            isUsed = false;
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package com.hexmoor.server.monitoring;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.NodeStatus;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The messages of control links. A request is a varint id, a type and a body; its reply is the id and a body. */
+final class ControlProtocol {
+    /** No body; the reply is a NodeStatus. */
+    static final int GET_STATUS = 1;
+
+    /** To a gateway: the token as a string; the reply is the name of a TokenVerdict. */
+    static final int CHECK_TOKEN = 2;
+
+    private ControlProtocol() {}
+
+    static void encodeStatus(NodeStatus status, ByteWriter out) {
+        out.writeBoolean(status.ready()).writeBoolean(status.leader()).writeVarint(status.position());
+        out.writeVarint(status.replicas().size());
+        for (NodeStatus.Replica replica : status.replicas()) {
+            out.writeString(replica.ledger()).writeVarint(replica.position());
+            out.writeLong(replica.stateHash()).writeVarint(replica.waitingCount());
+        }
+        out.writeVarint(status.problems().size());
+        status.problems().forEach(out::writeString);
+    }
+
+    static NodeStatus decodeStatus(ByteReader in) {
+        return new NodeStatus(
+                in.readBoolean(),
+                in.readBoolean(),
+                in.readVarint(),
+                decodeList(
+                        in,
+                        () -> new NodeStatus.Replica(in.readString(), in.readVarint(), in.readLong(), in.readVarint())),
+                decodeList(in, in::readString));
+    }
+
+    private static <T> List<T> decodeList(ByteReader in, Supplier<T> decodeElement) {
+        return IntStream.range(0, in.readCount())
+                .mapToObj(_ -> decodeElement.get())
+                .toList();
+    }
+}

@@ -1,0 +1,102 @@
+package com.hexmoor.server.monitoring;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.process.net.Transport;
+import com.hexmoor.server.runtime.NodeStatus;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Asks every node for its status over control links. */
+public final class StatusCollector {
+    private static final long FIRST_ANSWER_TIMEOUT_NANOS = 10_000_000_000L;
+    private static final long MIN_SILENCE_NANOS = 1_500_000_000;
+    private static final long MAX_SILENCE_NANOS = 5_000_000_000L;
+
+    private StatusCollector() {}
+
+    /** Connects to every node with the key of the node named self, for use when no gateway answers. */
+    public static ClusterStatus collectDirectly(ClusterFiles files, ClusterConfig cluster, NodeConfig self)
+            throws IOException, InterruptedException {
+        var log = new EventLog(self.id(), Level.ERROR, System.err);
+        var transport = new Transport(
+                files, cluster, self, 0, log, failure -> log.log(Level.ERROR, "fatal_error", "cause", failure));
+        transport.getLoop().startWork(() -> _ -> Long.MAX_VALUE);
+        try {
+            return collect(cluster, new ControlClient(transport));
+        } finally {
+            transport.close();
+        }
+    }
+
+    static ClusterStatus collect(ClusterConfig cluster, ControlClient control) throws InterruptedException {
+        ByteWriter request = new ByteWriter().writeByte(ControlProtocol.GET_STATUS);
+        List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
+        BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
+        for (NodeConfig node : cluster.nodes()) {
+            CompletableFuture<NodeStatus> reply =
+                    control.sendRequest(node.index(), request).thenApply(ControlProtocol::decodeStatus);
+            reply.whenComplete((_, failure) -> successes.add(failure == null));
+            replies.add(reply);
+        }
+        waitForAnswers(successes, replies.size());
+        return new ClusterStatus(cluster.nodes().stream()
+                .map(node -> createReport(cluster, node, replies.get(node.index())))
+                .toList());
+    }
+
+    /** Returns once all requests have ended, or after a silence that is long compared with the answers so far. */
+    private static void waitForAnswers(BlockingQueue<Boolean> successes, int requestCount) throws InterruptedException {
+        long startNanos = NodeLoop.getNanoTime();
+        long timeoutNanos = FIRST_ANSWER_TIMEOUT_NANOS;
+        for (int count = 0; count < requestCount; count++) {
+            Boolean isSuccess = successes.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+            if (isSuccess == null) {
+                return;
+            }
+            if (isSuccess) {
+                timeoutNanos = Math.clamp(NodeLoop.getNanoTime() - startNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+            }
+        }
+    }
+
+    private static ClusterStatus.NodeReport createReport(
+            ClusterConfig cluster, NodeConfig node, Future<NodeStatus> reply) {
+        Future.State state = reply.state();
+        String problem = state == Future.State.RUNNING
+                ? "does not answer: it is paused, overloaded or cut off"
+                : "does not answer: the connection failed";
+        boolean isUp = state == Future.State.SUCCESS;
+        NodeStatus status = isUp ? reply.resultNow() : new NodeStatus(false, false, 0, List.of(), List.of(problem));
+        List<ClusterStatus.ReplicaReport> replicas = status.replicas().stream()
+                .map(replica -> new ClusterStatus.ReplicaReport(
+                        replica.ledger(),
+                        replica.position(),
+                        HexFormat.of().toHexDigits(replica.stateHash()),
+                        replica.waitingCount()))
+                .toList();
+        return new ClusterStatus.NodeReport(
+                node.id(),
+                node.role().getName(),
+                node.zone(),
+                isUp,
+                status.ready(),
+                status.leader(),
+                status.position(),
+                node.ledgers().stream().map(cluster.ledgers()::get).toList(),
+                replicas,
+                status.problems());
+    }
+}

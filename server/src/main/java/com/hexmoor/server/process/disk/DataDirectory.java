@@ -1,0 +1,200 @@
+package com.hexmoor.server.process.disk;
+
+import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A locked data directory. An empty marker file states the format version, cluster and node in its name, where damage
+ * to file contents cannot change them.
+ */
+public final class DataDirectory implements Disk, AutoCloseable {
+    static final int FORMAT_VERSION = 1;
+
+    private static final Pattern MARKER = Pattern.compile("hexmoor\\.v([0-9]{1,9})\\.([^.]+)\\.([^.]+)\\.lock");
+
+    /** A killed predecessor holds the lock until the kernel has freed its memory. */
+    private static final long LOCK_TIMEOUT_NANOS = 3_000_000_000L;
+
+    private interface FileAction<T> {
+        T run() throws IOException;
+    }
+
+    private final Set<Path> durableDirectories = new HashSet<>();
+    private final Path root;
+    private final FileChannel marker;
+    private final FileStore store;
+    private final Consumer<Throwable> onFatalError;
+
+    /** Opens root, or creates it if it is absent or empty. Refuses a directory that is not this node's. */
+    public DataDirectory(Path root, UUID clusterId, String nodeId, Consumer<Throwable> onFatalError)
+            throws IOException {
+        this.root = root.toAbsolutePath().normalize();
+        this.onFatalError = onFatalError;
+        createDirectories(this.root);
+        checkOwner(clusterId, nodeId);
+        Path markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
+        marker = FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        acquireLock();
+        forceDirectory(this.root);
+        store = Files.getFileStore(this.root);
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        Path file = root.resolve(path);
+        return runAction("open", file, () -> {
+            createDirectories(Objects.requireNonNull(file.getParent()));
+            FileChannel channel = FileChannel.open(
+                    file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            return new ChannelFile(file, channel, onFatalError);
+        });
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return Files.exists(root.resolve(path));
+    }
+
+    @Override
+    public List<String> list(String directory) {
+        Path path = root.resolve(directory);
+        return runAction(
+                "list",
+                path,
+                () -> listNames(path).stream()
+                        .filter(name -> !MARKER.matcher(name).matches() && Files.isRegularFile(path.resolve(name)))
+                        .toList());
+    }
+
+    @Override
+    public void rename(String source, String target) {
+        Path file = root.resolve(source);
+        runAction("rename", file, () -> Files.move(file, root.resolve(target), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String path) {
+        Path file = root.resolve(path);
+        runAction("delete", file, () -> Files.deleteIfExists(file));
+    }
+
+    @Override
+    public void syncDirectory(String directory) {
+        Path path = root.resolve(directory);
+        try {
+            if (Files.exists(path)) {
+                forceDirectory(path);
+            }
+        } catch (IOException e) {
+            var failure = new SyncFailure(path, e);
+            onFatalError.accept(failure);
+            throw failure;
+        }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return runAction("read the free space of", root, store::getUsableSpace);
+    }
+
+    @Override
+    public void close() throws IOException {
+        marker.close();
+    }
+
+    private void checkOwner(UUID clusterId, String nodeId) throws IOException {
+        List<String> names = listNames(root).stream()
+                .filter(name -> !name.equals("lost+found") && !name.startsWith("."))
+                .toList();
+        List<Matcher> markers =
+                names.stream().map(MARKER::matcher).filter(Matcher::matches).toList();
+        if (markers.isEmpty() && !names.isEmpty()) {
+            throw refuse("has files such as " + names.getFirst() + " but no Hexmoor marker; use an empty directory");
+        }
+        for (Matcher found : markers) {
+            if (Integer.parseInt(found.group(1)) != FORMAT_VERSION) {
+                throw refuse(
+                        "has format version " + found.group(1) + " but this release reads version " + FORMAT_VERSION);
+            }
+            if (!found.group(2).equals(clusterId.toString())) {
+                throw refuse("belongs to cluster " + found.group(2) + ", not to cluster " + clusterId);
+            }
+            if (!found.group(3).equals(nodeId)) {
+                throw refuse("belongs to node " + found.group(3) + ", not to node " + nodeId);
+            }
+        }
+    }
+
+    private void acquireLock() throws IOException {
+        long deadlineNanos = NodeLoop.getNanoTime() + LOCK_TIMEOUT_NANOS;
+        while (marker.tryLock() == null) {
+            if (NodeLoop.getNanoTime() > deadlineNanos) {
+                marker.close();
+                throw refuse("is in use by another process");
+            }
+            LockSupport.parkNanos(20_000_000);
+        }
+    }
+
+    private IllegalArgumentException refuse(String reason) {
+        return new IllegalArgumentException("data directory " + root + " " + reason);
+    }
+
+    /** Synchronized, so that no thread uses a directory that another has created but not yet made durable. */
+    private synchronized void createDirectories(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent == null) {
+            return;
+        }
+        if (!Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            forceDirectory(parent);
+        } else if (!durableDirectories.contains(directory) && Files.isWritable(parent) && Files.isReadable(parent)) {
+            // An earlier process may have been killed between its mkdir and the parent's fsync.
+            forceDirectory(parent);
+        }
+        durableDirectories.add(directory);
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static List<String> listNames(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    private static <T> T runAction(String verb, Path path, FileAction<T> action) {
+        try {
+            return action.run();
+        } catch (IOException e) {
+            throw ChannelFile.describeFailure(verb, path, e);
+        }
+    }
+}

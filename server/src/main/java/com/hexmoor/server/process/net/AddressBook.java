@@ -1,0 +1,73 @@
+package com.hexmoor.server.process.net;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.process.EventLog;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves each connection attempt anew, so that a node can move by a change to DNS or to cluster.toml. */
+final class AddressBook {
+    private final Path clusterFile;
+    private final EventLog log;
+    private final ExecutorService resolvers = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+    private final Map<Integer, CompletableFuture<InetSocketAddress>> lookups = new HashMap<>();
+    private ClusterConfig cluster;
+    private @Nullable FileTime loadedTime;
+
+    AddressBook(Path clusterFile, ClusterConfig cluster, EventLog log) {
+        this.clusterFile = clusterFile;
+        this.cluster = cluster;
+        this.log = log;
+    }
+
+    /** Node thread only. Attempts share an unfinished lookup, so a slow name server costs one thread for each peer. */
+    CompletableFuture<InetSocketAddress> resolve(NodeConfig peer) {
+        return lookups.compute(
+                peer.index(),
+                (_, lookup) -> lookup != null && !lookup.isDone()
+                        ? lookup
+                        : CompletableFuture.supplyAsync(() -> lookUp(peer), resolvers));
+    }
+
+    private InetSocketAddress lookUp(NodeConfig peer) {
+        NodeConfig current = reloadIfChanged().getNode(peer.id());
+        var address = new InetSocketAddress(current.host(), current.port());
+        if (address.isUnresolved()) {
+            throw new IllegalStateException("host " + current.host() + " has no address");
+        }
+        return address;
+    }
+
+    private synchronized ClusterConfig reloadIfChanged() {
+        try {
+            FileTime modifiedTime = Files.getLastModifiedTime(clusterFile);
+            if (!modifiedTime.equals(loadedTime)) {
+                loadedTime = modifiedTime;
+                ClusterConfig loaded = ClusterToml.read(clusterFile);
+                if (!loaded.clusterId().equals(cluster.clusterId())) {
+                    throw new IllegalArgumentException(clusterFile + " describes cluster " + loaded.clusterId());
+                }
+                cluster = loaded;
+            }
+        } catch (IOException e) {
+            log.log(Level.DEBUG, "configuration_unreadable", "cause", e);
+        } catch (IllegalArgumentException | UncheckedIOException e) {
+            log.log(Level.WARNING, "configuration_ignored", "cause", e.getMessage());
+        }
+        return cluster;
+    }
+}

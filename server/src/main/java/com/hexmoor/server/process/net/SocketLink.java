@@ -1,0 +1,82 @@
+package com.hexmoor.server.process.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The node thread's end of a TLS connection. It collects an iteration's messages for one write. */
+final class SocketLink extends ManagedLink {
+    /** A client that leaves this much unread is disconnected. */
+    private static final long MAX_CLIENT_QUEUED_BYTES = 64 << 20;
+
+    /** A sender may be waiting for a queue of this size to shrink, so a completed write then triggers doWork. */
+    private static final long WAKEUP_QUEUED_BYTES = 64 << 10;
+
+    /** The small messages of an iteration share buffers of this size, from the second one on. */
+    private static final int SHARED_BUFFER_BYTES = 2048;
+
+    private final LinkHandler handler;
+    private final TrafficCounters counters;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private List<ByteBuf> frames = new ArrayList<>();
+
+    SocketLink(Transport transport, LinkHandler handler, int peer, Listener listener, boolean isAccepted) {
+        super(transport.getLoop(), peer, listener, isAccepted);
+        this.handler = handler;
+        this.counters = transport.getCounters();
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+        if (length < 1 || length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message length=" + length + " is outside [1, " + MAX_MESSAGE_BYTES + "]");
+        }
+        if (getPeer() == CLIENT && queuedBytes.get() > MAX_CLIENT_QUEUED_BYTES) {
+            close();
+        }
+        if (!isOpen()) {
+            return;
+        }
+        if (frames.isEmpty()) {
+            loop.scheduleFlush(this::flush);
+        }
+        int frameBytes = Integer.BYTES + length;
+        if (frames.isEmpty() || frames.getLast().writableBytes() < frameBytes) {
+            frames.add(ByteBufAllocator.DEFAULT.directBuffer(
+                    Math.max(frameBytes, frames.isEmpty() ? 0 : SHARED_BUFFER_BYTES)));
+        }
+        frames.getLast().writeInt(length).writeBytes(bytes, offset, length);
+        queuedBytes.addAndGet(frameBytes);
+        counters.sentMessages.increment();
+        counters.sentBytes.add(length);
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return queuedBytes.get();
+    }
+
+    @Override
+    void closeConnection() {
+        flush();
+        handler.close();
+    }
+
+    /** Reports that the socket has accepted byteCount bytes, or has failed. Thread-safe. */
+    void onWritten(long byteCount) {
+        if (queuedBytes.getAndAdd(-byteCount) >= WAKEUP_QUEUED_BYTES) {
+            loop.post(() -> {});
+        }
+    }
+
+    private void flush() {
+        if (!frames.isEmpty()) {
+            List<ByteBuf> batch = frames;
+            frames = new ArrayList<>();
+            handler.write(batch);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package com.hexmoor.server.process.net;
+
+import com.hexmoor.client.Sockets;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.NodeLoop;
+import com.hexmoor.server.process.tls.TlsContexts;
+import com.hexmoor.server.runtime.Link;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Owns a process's I/O threads, and opens its listening and outgoing sockets. */
+public final class Transport {
+    private static final long REFUSAL_LOG_INTERVAL_NANOS = 10_000_000_000L;
+
+    private final ClusterConfig cluster;
+    private final NodeConfig self;
+    private final NodeLoop loop;
+    private final EventLog log;
+    private final TlsContexts tls;
+    private final AddressBook addresses;
+    private final Consumer<Throwable> onFatalError;
+    private final EventLoopGroup ioThreads;
+    private final InboundThrottle throttle;
+    private final long timeoutTicks;
+    private final TrafficCounters counters = new TrafficCounters();
+    private final Set<Integer> unreachablePeers = ConcurrentHashMap.newKeySet();
+    private volatile long nextRefusalLogNanos;
+
+    /** @param ioThreadCount 0 to serve all sockets on the node thread */
+    public Transport(
+            ClusterFiles files,
+            ClusterConfig cluster,
+            NodeConfig self,
+            int ioThreadCount,
+            EventLog log,
+            Consumer<Throwable> onFatalError)
+            throws SSLException {
+        this.cluster = cluster;
+        this.self = self;
+        this.log = log;
+        this.onFatalError = onFatalError;
+        Settings settings = cluster.settings();
+        tls = TlsContexts.load(files, cluster, self);
+        addresses = new AddressBook(files.getClusterFile(), cluster, log);
+        throttle = new InboundThrottle(settings.getLong(
+                "inbound_buffer_bytes", Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16)));
+        timeoutTicks = Math.max(3, settings.getLong("link_timeout_millis", 5000) / LinkHandler.TICK_MILLIS);
+        loop = new NodeLoop(onFatalError);
+        ioThreads = ioThreadCount == 0
+                ? loop.getEventLoop()
+                : new MultiThreadIoEventLoopGroup(
+                        ioThreadCount, new DefaultThreadFactory("io", true), Sockets.createIoHandlerFactory());
+    }
+
+    /** Starts a link to the node with index peer. Node thread only. */
+    public Link connect(int peer, LinkPurpose purpose, ManagedLink.Listener listener) {
+        NodeConfig node = cluster.nodes().get(peer);
+        EventLoop eventLoop = ioThreads.next();
+        var handler = new OutgoingLinkHandler(this, eventLoop, node, purpose);
+        Link link = handler.createLink(peer, listener, false);
+        CompletableFuture<InetSocketAddress> address = addresses.resolve(node);
+        if (eventLoop.inEventLoop()) {
+            handler.connect(tls.toNodes(), address);
+        } else {
+            eventLoop.execute(() -> handler.connect(tls.toNodes(), address));
+        }
+        return link;
+    }
+
+    public void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
+        var connections = new Semaphore(1024 + 8 * cluster.nodes().size());
+        listen(
+                self.port(),
+                tls.fromNodes(),
+                connections,
+                channel -> startLink(new AcceptedNodeHandler(this, channel, listeners)));
+    }
+
+    public void listenForClients(Semaphore connections, Semaphore budget, ManagedLink.Listener listener) {
+        listen(
+                self.clientPort(),
+                tls.fromClients(),
+                connections,
+                channel -> startLink(new AcceptedClientHandler(this, channel, listener, budget)));
+    }
+
+    /** Serves plain HTTP if this node listens only on loopback, and HTTPS otherwise. */
+    public void listenForHttp(Semaphore connections, Consumer<Channel> initializer) {
+        listen(self.httpPort(), self.isLoopback() ? null : tls.fromClients(), connections, initializer);
+    }
+
+    /** Closes every socket and ends the threads. */
+    public void close() throws InterruptedException {
+        loop.stop();
+        ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+    }
+
+    public ClusterConfig getCluster() {
+        return cluster;
+    }
+
+    public NodeLoop getLoop() {
+        return loop;
+    }
+
+    public X509Certificate getCertificate() {
+        return tls.certificate();
+    }
+
+    public InboundThrottle getThrottle() {
+        return throttle;
+    }
+
+    public TrafficCounters getCounters() {
+        return counters;
+    }
+
+    long getTimeoutTicks() {
+        return timeoutTicks;
+    }
+
+    void reportFatalError(Throwable failure) {
+        onFatalError.accept(failure);
+    }
+
+    void reportReachable(NodeConfig peer) {
+        if (unreachablePeers.remove(peer.index())) {
+            log.log(Level.INFO, "peer_reachable", "peer", peer.id());
+        }
+    }
+
+    void reportUnreachable(NodeConfig peer, String reason) {
+        if (unreachablePeers.add(peer.index())) {
+            log.log(Level.WARNING, "peer_unreachable", "peer", peer.id(), "cause", reason);
+        }
+    }
+
+    void reportRefused(Channel channel, String reason) {
+        counters.refusedConnections.increment();
+        long nowNanos = NodeLoop.getNanoTime();
+        if (nowNanos >= nextRefusalLogNanos) {
+            nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL_NANOS;
+            log.log(Level.WARNING, "connection_refused", "address", channel.remoteAddress(), "cause", reason);
+        }
+    }
+
+    private static void startLink(LinkHandler handler) {
+        handler.channel.pipeline().addLast(handler);
+        handler.start();
+    }
+
+    private void listen(int port, @Nullable SslContext context, Semaphore connections, Consumer<Channel> initializer) {
+        var address = self.isLoopback() ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(ioThreads)
+                .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, Sockets.createReceiveAllocator())
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (!connections.tryAcquire()) {
+                            reportRefused(channel, "port " + port + " is at its connection limit");
+                            channel.close();
+                            return;
+                        }
+                        channel.closeFuture().addListener(_ -> connections.release());
+                        if (context != null) {
+                            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+                        }
+                        initializer.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IllegalStateException(
+                    "cannot listen on port " + port + ": " + binding.cause().getMessage(), binding.cause());
+        }
+    }
+}

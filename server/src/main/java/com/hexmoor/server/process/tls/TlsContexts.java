@@ -1,0 +1,64 @@
+package com.hexmoor.server.process.tls;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.NodeIdentity;
+import com.hexmoor.server.config.Pem;
+import com.hexmoor.server.config.Settings;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+
+/**
+ * A node's TLS 1.3 contexts. Between nodes both sides present a certificate of the cluster's authority, and the link
+ * handlers check its subject in place of a host name.
+ */
+public record TlsContexts(
+        SslContext toNodes, SslContext fromNodes, SslContext fromClients, X509Certificate certificate) {
+    /** Returns BoringSSL where it is available; journal/transport.md compares the providers. */
+    public static SslProvider selectProvider(Settings settings) {
+        boolean prefersJdk = settings.getString("tls_provider", "boringssl").equals("jdk");
+        return prefersJdk || !OpenSsl.isAvailable() ? SslProvider.JDK : SslProvider.OPENSSL;
+    }
+
+    public static TlsContexts load(ClusterFiles files, ClusterConfig cluster, NodeConfig self) throws SSLException {
+        Path keyFile = files.getNodeKeyFile(self.id());
+        PrivateKey key = Pem.readPrivateKey(keyFile);
+        X509Certificate certificate = Pem.readCertificate(keyFile);
+        if (!self.equals(NodeIdentity.findNode(cluster, certificate.getSubjectX500Principal()))) {
+            throw new IllegalArgumentException(keyFile + " certifies " + certificate.getSubjectX500Principal()
+                    + ", not node " + self.id() + " of cluster " + cluster.clusterId());
+        }
+        X509Certificate authority = Pem.readCertificate(files.getAuthorityCertificateFile());
+        SslProvider provider = selectProvider(cluster.settings());
+        return new TlsContexts(
+                build(
+                        provider,
+                        SslContextBuilder.forClient()
+                                .keyManager(key, certificate)
+                                .trustManager(authority)
+                                .endpointIdentificationAlgorithm(null)),
+                build(
+                        provider,
+                        SslContextBuilder.forServer(key, certificate)
+                                .trustManager(authority)
+                                .clientAuth(ClientAuth.REQUIRE)),
+                build(provider, SslContextBuilder.forServer(key, certificate).trustManager(authority)),
+                certificate);
+    }
+
+    private static SslContext build(SslProvider provider, SslContextBuilder builder) throws SSLException {
+        // The key store exists only in memory, where the default type's key derivation would just delay the start.
+        return builder.keyStoreType("JKS")
+                .sslProvider(provider)
+                .protocols("TLSv1.3")
+                .build();
+    }
+}

@@ -1,0 +1,141 @@
+package com.hexmoor.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.Hello;
+import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.process.net.FrameDecoder;
+import com.hexmoor.server.process.net.LinkPurpose;
+import com.hexmoor.server.process.tls.CertificateAuthority;
+import com.hexmoor.server.runtime.Link;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AuthenticationTest {
+    private static final byte[] MESSAGE = {42};
+
+    @TempDir
+    Path directory;
+
+    private TestNodes nodes;
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        nodes.stopAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"boringssl", "jdk"})
+    void nodePortAcceptsOnlyThisClustersNodeKeys(String provider) throws Exception {
+        nodes = new TestNodes(directory.resolve("own"), Topology.LOOPBACK_HOST, Map.of("tls_provider", provider));
+        var foreign = new TestNodes(directory.resolve("foreign"), Topology.LOOPBACK_HOST, Map.of());
+        // The subject and issuer names are right here, and only the signature is wrong.
+        var sameNames = new ClusterFiles(directory.resolve("same-names"));
+        CertificateAuthority.create(sameNames, nodes.readCluster().clusterId()).issueNodeKey(nodes.getNode(1));
+        RecordingNode node = nodes.start(0);
+        int port = nodes.getNode(0).port();
+        byte[] greeting = LinkPurpose.NODE.encodeGreeting();
+
+        assertClosed(nodes.connectWithTls(port, null), encodeHello(), MESSAGE);
+        assertClosed(nodes.connectWithTls(port, null), greeting, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, foreign.files.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, sameNames.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1")), new byte[] {2, 0}, MESSAGE);
+        assertThat(node.callOnNodeThread(node.events::size)).isZero();
+
+        try (Socket socket = nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1"))) {
+            TestNodes.writeFrames(socket, greeting, MESSAGE);
+            assertThat(node.takeEvent().link().getPeer()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void clientPortYieldsOnlyClientLinksAndLimitsTheirFrames() throws Exception {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of());
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        int port = nodes.getNode(TestNodes.GATEWAY).clientPort();
+
+        assertClosed(nodes.connectWithTls(port, null), new byte[FrameDecoder.MAX_FIRST_FRAME_BYTES + 1]);
+        assertThat(gateway.callOnNodeThread(gateway.events::size)).isZero();
+
+        assertClosed(
+                nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1")),
+                encodeHello(),
+                new byte[FrameLimits.MAX_CLIENT_FRAME_BYTES + 1]);
+        assertThat(gateway.takeEvent().link().getPeer()).isEqualTo(Link.CLIENT);
+        assertThat(gateway.takeEvent().bytes()).isNull();
+
+        // A truncated greeting makes the node throw MalformedDataException, which must close only this link.
+        assertClosed(nodes.connectWithTls(port, null), new byte[] {FrameType.HELLO});
+    }
+
+    @Test
+    void refusesConnectionsOverTheLimit() throws Exception {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of("max_client_connections", "1"));
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        int port = nodes.getNode(TestNodes.GATEWAY).clientPort();
+        try (Socket first = nodes.connectWithTls(port, null)) {
+            TestNodes.writeFrames(first, encodeHello());
+            gateway.takeEvent();
+            assertClosed(nodes.connectWithTls(port, null), encodeHello());
+            assertThat(gateway.callOnNodeThread(gateway.events::size)).isZero();
+        }
+    }
+
+    @Test
+    void everyPortOfANodeBeyondLoopbackRequiresTls() throws Exception {
+        // The node never resolves its own name; the test reaches its wildcard address through loopback.
+        nodes = new TestNodes(directory, "gateway.invalid", Map.of());
+        nodes.start(TestNodes.GATEWAY);
+        NodeConfig gateway = nodes.getNode(TestNodes.GATEWAY);
+        byte[] request = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8);
+        for (int port : gateway.getPorts()) {
+            try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                socket.getOutputStream().write(request);
+                assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                        .doesNotContain("HTTP");
+            }
+        }
+        try (Socket socket = nodes.connectWithTls(gateway.httpPort(), null)) {
+            socket.getOutputStream().write(request);
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
+    private static byte[] encodeHello() {
+        var hello = new ByteWriter();
+        new Hello(TestNodes.VALID_TOKEN).encode(hello);
+        return hello.toByteArray();
+    }
+
+    /** Sends frames, and fails if the node leaves the connection open. */
+    private static void assertClosed(Socket socket, byte[]... frames) {
+        try (socket) {
+            TestNodes.writeFrames(socket, frames);
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+            while (socket.getInputStream().read() >= 0) {
+                assertThat(System.nanoTime() - deadlineNanos).isNegative();
+            }
+        } catch (IOException e) {
+            assertThat(e).isNotInstanceOf(SocketTimeoutException.class);
+        }
+    }
+}

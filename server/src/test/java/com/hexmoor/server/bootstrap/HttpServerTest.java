@@ -1,0 +1,134 @@
+package com.hexmoor.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.monitoring.ClusterStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpServerTest {
+    private static final String HEALTH_REQUEST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+    @TempDir
+    Path directory;
+
+    private TestNodes nodes;
+
+    @BeforeEach
+    void createCluster() {
+        nodes = new TestNodes(
+                directory,
+                Topology.LOOPBACK_HOST,
+                Map.of("max_http_body_bytes", "400000", "client_buffer_bytes", "100000"));
+    }
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        nodes.stopAll();
+    }
+
+    @Test
+    void metricsNeedATokenThatAGatewayHasAccepted() throws Exception {
+        RecordingNode sequencer = nodes.start(0);
+        sequencer
+                .process
+                .getLoop()
+                .post(() -> sequencer.process.registerMetric("test_total", "Help.", () -> 3, "label", "a\"b\n"));
+        assertThat(sendGet(0, "/readyz", null)).startsWith("HTTP/1.1 200");
+        assertThat(sendGet(0, "/metrics", null)).startsWith("HTTP/1.1 401");
+        assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 503");
+
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        assertThat(sendGetUntilChecked(TestNodes.GATEWAY, "/metrics", "other")).startsWith("HTTP/1.1 401");
+        assertThat(sendGetUntilChecked(0, "/metrics", "other")).startsWith("HTTP/1.1 401");
+        assertThat(sendGetUntilChecked(0, "/metrics", TestNodes.VALID_TOKEN))
+                .contains("# TYPE hexmoor_test_total counter\nhexmoor_test_total{label=\"a\\\"b\\n\"} 3\n");
+
+        nodes.stop(gateway);
+        assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
+        assertThat(sendGet(0, "/metrics", "other")).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void statusListsEveryNode() throws Exception {
+        nodes.start(0);
+        nodes.start(TestNodes.GATEWAY);
+        String response = sendGetUntilChecked(0, "/v1/status", TestNodes.VALID_TOKEN);
+        List<ClusterStatus.NodeReport> reports = ClusterStatus.parseJson(response.substring(response.indexOf('{')))
+                .nodes();
+
+        assertThat(reports).hasSize(10);
+        assertThat(reports.stream().filter(ClusterStatus.NodeReport::up).map(ClusterStatus.NodeReport::id))
+                .containsExactly("sequencer-0", "gateway-0");
+        assertThat(reports.getFirst().problems()).containsExactly("a \"quoted\" problem");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderIncludingRefusedOnes() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String requests = "GET /readyz HTTP/1.1\r\n\r\n" + formatPost(400_001) + formatPost(300_000)
+                + formatPost(110_000) + "GET /metrics HTTP/1.1\r\n\r\n" + HEALTH_REQUEST;
+        assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests)))
+                .containsExactly("200", "413", "503", "405", "401", "200");
+    }
+
+    @Test
+    void refusesMalformedAndAnnouncedOversizedRequests() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        assertThat(exchange(TestNodes.GATEWAY, "nonsense\r\n\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("application/problem+json");
+        assertThat(exchange(
+                        TestNodes.GATEWAY,
+                        "POST /v1/transfers HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 400001\r\n\r\n"))
+                .startsWith("HTTP/1.1 413")
+                .contains("exceeds 400000 bytes");
+    }
+
+    private static String formatPost(int bodyBytes) {
+        return "POST /healthz HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n" + "x".repeat(bodyBytes);
+    }
+
+    private static List<String> listStatusCodes(String responses) {
+        return Pattern.compile("HTTP/1.1 ([0-9]{3})")
+                .matcher(responses)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** Repeats while the token check times out, as the first one can on a loaded machine. */
+    private String sendGetUntilChecked(int node, String path, String token) throws IOException {
+        String response = sendGet(node, path, token);
+        for (int attempt = 0; attempt < 10 && response.startsWith("HTTP/1.1 503"); attempt++) {
+            response = sendGet(node, path, token);
+        }
+        return response;
+    }
+
+    private String sendGet(int node, String path, String token) throws IOException {
+        String authorization = token == null ? "" : "Authorization: Bearer " + token + "\r\n";
+        return exchange(node, "GET " + path + " HTTP/1.1\r\nConnection: close\r\n" + authorization + "\r\n");
+    }
+
+    private String exchange(int node, String requests) throws IOException {
+        try (var socket =
+                new Socket(InetAddress.getLoopbackAddress(), nodes.getNode(node).httpPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}
