@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
@@ -25,7 +26,9 @@ final class OutcomeTracker {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeFetcher fetcher;
-    private final LatencyHistogram latencies;
+    private final Histogram latencies;
+    private final Histogram sequencingDurations;
+    private final Histogram outcomeDurations;
 
     /** By sequence number. */
     private final TreeMap<Long, TrackedChunk> unplacedChunks = new TreeMap<>();
@@ -50,7 +53,12 @@ final class OutcomeTracker {
         this.admission = admission;
         this.output = output;
         this.fetcher = fetcher;
-        latencies = new LatencyHistogram(runtime);
+        latencies = new Histogram(
+                runtime,
+                "hexmoor_gateway_latency_seconds",
+                "Time from an operation's arrival at the gateway to its outcome");
+        sequencingDurations = Histogram.forStage(runtime, "sequencing");
+        outcomeDurations = Histogram.forStage(runtime, "outcome");
     }
 
     /** Returns the highest position of a placed chunk, which is committed. */
@@ -59,6 +67,7 @@ final class OutcomeTracker {
     }
 
     void addChunk(TrackedChunk chunk) {
+        chunk.stageStartNanos = runtime.getNanoTime();
         unplacedChunks.put(chunk.sequenceNumber, chunk);
     }
 
@@ -75,6 +84,8 @@ final class OutcomeTracker {
         long halfRemainingNanos = Math.max(0, chunk.earliestDeadlineNanos - nowNanos) / 2;
         chunk.firstFetchNanos = nowNanos + Math.min(settings.outcomeFetchNanos(), halfRemainingNanos);
         chunk.nextFetchNanos = chunk.firstFetchNanos;
+        sequencingDurations.recordDuration(nowNanos - chunk.stageStartNanos, chunk.operationCount);
+        chunk.stageStartNanos = nowNanos;
         highestPosition = Math.max(highestPosition, firstPosition + chunk.operationCount - 1);
         placedChunks.add(findFloorIndex(firstPosition) + 1, chunk);
     }
@@ -114,7 +125,8 @@ final class OutcomeTracker {
         Submission submission = chunk.removeEntry(index);
         admission.releaseOperation(submission.connection());
         long dueNanos = admission.isDelayingResults() ? computeDueNanos(chunk, index, submission) : 0;
-        latencies.recordLatency(Math.max(nowNanos, dueNanos) - submission.arrivalNanos());
+        latencies.recordDuration(Math.max(nowNanos, dueNanos) - submission.arrivalNanos(), 1);
+        outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
         boolean isDuplicate = Outcome.isDuplicate(outcome);
         output.addOutcome(
                 submission.connection(),

@@ -162,6 +162,8 @@ final class RelayViews {
     private static ClusterHealth.Ledger mergeReports(List<Report> freshReports, int ledger) {
         boolean available = false;
         int lagMillis = Integer.MAX_VALUE;
+        int backlogMillis = Integer.MAX_VALUE;
+        ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         var liveNodes = new LinkedHashSet<Integer>();
         for (Report report : freshReports) {
@@ -173,6 +175,9 @@ final class RelayViews {
             if (view.available()) {
                 available = true;
                 lagMillis = Math.clamp((long) view.lagMillis() + report.relayLagMillis, 0, lagMillis);
+                backlogMillis =
+                        Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
+                fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
                 }
@@ -184,7 +189,9 @@ final class RelayViews {
                 available ? lagMillis : 0,
                 saturation.saturated(),
                 saturation.saturatedAccounts(),
-                List.copyOf(liveNodes));
+                List.copyOf(liveNodes),
+                new ClusterHealth.Load(
+                        available ? backlogMillis : 0, fullest.freeAccountCount(), fullest.accountPosition()));
     }
 
     private static int rankSaturation(ClusterHealth.Ledger view) {

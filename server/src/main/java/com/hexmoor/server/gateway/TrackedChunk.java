@@ -24,6 +24,9 @@ final class TrackedChunk {
     /** No entry expires before this. */
     long earliestDeadlineNanos;
 
+    /** When the chunk was appended or, once it is placed, when it was placed. */
+    long stageStartNanos;
+
     long firstPosition = NOT_PLACED;
     long timeMillis;
     long firstFetchNanos;

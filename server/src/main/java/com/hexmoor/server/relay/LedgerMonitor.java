@@ -8,6 +8,7 @@ import com.hexmoor.server.wire.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,24 @@ final class LedgerMonitor {
                 (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
                 fastest != null && fastest.saturated(),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
-                liveNodes);
+                liveNodes,
+                describeLoad());
+    }
+
+    private ClusterHealth.Load describeLoad() {
+        long backlogMillis = Integer.MAX_VALUE;
+        ReplicaReport fullest = null;
+        for (ReplicaPeer replica : live) {
+            ReplicaReport report = Objects.requireNonNull(replica.report);
+            backlogMillis = Math.min(
+                    backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
+            if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
+                fullest = report;
+            }
+        }
+        return fullest == null
+                ? ClusterHealth.Load.NONE
+                : new ClusterHealth.Load((int) backlogMillis, fullest.freeAccountCount(), fullest.executedPosition());
     }
 
     /** Tells a replica to rebuild if it alone differs from two or more others at hash's position. */

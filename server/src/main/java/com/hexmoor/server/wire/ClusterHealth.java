@@ -26,12 +26,36 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             int lagMillis,
             boolean saturated,
             List<Long> saturatedAccounts,
-            List<Integer> liveNodes) {}
+            List<Integer> liveNodes,
+            Load load) {
+        /** Creates the state of a ledger with {@link Load#NONE}. */
+        public Ledger(
+                boolean available,
+                int lagMillis,
+                boolean saturated,
+                List<Long> saturatedAccounts,
+                List<Integer> liveNodes) {
+            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
+        }
+    }
+
+    /**
+     * How much more work a ledger can take.
+     *
+     * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
+     *     the lag, it does not grow while the replicas are silent.
+     * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
+     */
+    public record Load(int backlogMillis, long freeAccountCount, long accountPosition) {
+        public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
 
     public void encode(ByteWriter out) {
         out.writeVarint(position).writeVarint(ledgers.size());
         for (Ledger ledger : ledgers) {
             out.writeBoolean(ledger.available).writeVarint(ledger.lagMillis).writeBoolean(ledger.saturated);
+            out.writeVarint(ledger.load.backlogMillis);
+            out.writeVarint(ledger.load.freeAccountCount).writeVarint(ledger.load.accountPosition);
             out.writeVarint(ledger.saturatedAccounts.size());
             ledger.saturatedAccounts.forEach(out::writeVarint);
             out.writeVarint(ledger.liveNodes.size());
@@ -44,7 +68,12 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
         var ledgers = new ArrayList<Ledger>();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             var ledger = new Ledger(
-                    in.readBoolean(), in.readVarintAsInt(), in.readBoolean(), new ArrayList<>(), new ArrayList<>());
+                    in.readBoolean(),
+                    in.readVarintAsInt(),
+                    in.readBoolean(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new Load(in.readVarintAsInt(), in.readVarint(), in.readVarint()));
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
             }

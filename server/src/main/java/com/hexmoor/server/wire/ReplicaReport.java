@@ -11,9 +11,27 @@ import java.util.List;
  *
  * @param serving false while the replica recovers, or while its disk is nearly full
  * @param saturated see {@link ClusterHealth.Ledger}
+ * @param coldCheckDelayMillis the age of the oldest id check that waits for the disk or the archive, or 0
+ * @param freeAccountCount how many more accounts the replica's node can hold after executedPosition
  */
 public record ReplicaReport(
-        long executedPosition, boolean serving, boolean saturated, List<Long> saturatedAccounts, List<Hash> hashes) {
+        long executedPosition,
+        boolean serving,
+        boolean saturated,
+        List<Long> saturatedAccounts,
+        List<Hash> hashes,
+        int coldCheckDelayMillis,
+        long freeAccountCount) {
+    /** Creates the report of a replica with no cold check and no limit on its accounts. */
+    public ReplicaReport(
+            long executedPosition,
+            boolean serving,
+            boolean saturated,
+            List<Long> saturatedAccounts,
+            List<Hash> hashes) {
+        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE);
+    }
+
     /** What a hash covers. The ordinal is its encoding. */
     public enum Scope {
         OUTCOMES,
@@ -27,6 +45,7 @@ public record ReplicaReport(
     @SuppressWarnings("EnumOrdinal") // Scope documents it as the encoding.
     public void encode(ByteWriter out) {
         out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
+        out.writeVarint(coldCheckDelayMillis).writeVarint(freeAccountCount);
         out.writeVarint(saturatedAccounts.size());
         saturatedAccounts.forEach(out::writeVarint);
         out.writeVarint(hashes.size());
@@ -36,7 +55,13 @@ public record ReplicaReport(
 
     public static ReplicaReport decode(ByteReader in) {
         var report = new ReplicaReport(
-                in.readVarint(), in.readBoolean(), in.readBoolean(), new ArrayList<>(), new ArrayList<>());
+                in.readVarint(),
+                in.readBoolean(),
+                in.readBoolean(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                in.readVarintAsInt(),
+                in.readVarint());
         for (int count = in.readCount(); count > 0; count--) {
             report.saturatedAccounts.add(in.readVarint());
         }
