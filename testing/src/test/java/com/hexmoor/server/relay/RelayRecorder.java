@@ -12,7 +12,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
-import com.hexmoor.server.ledger.LedgerNode;
+import com.hexmoor.server.replica.LedgerNode;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;

@@ -1,0 +1,409 @@
+package com.hexmoor.server.engine;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.engine.plan.Decider;
+import com.hexmoor.server.engine.plan.Plan;
+import com.hexmoor.server.engine.plan.PlanInput;
+import com.hexmoor.server.engine.plan.PlanPipeline;
+import com.hexmoor.server.engine.plan.PlanRunner;
+import com.hexmoor.server.engine.plan.SliceParser;
+import com.hexmoor.server.engine.plan.WorkerSelector;
+import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.engine.state.AccountCapture;
+import com.hexmoor.server.engine.state.AccountHash;
+import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.engine.state.OutcomeHash;
+import com.hexmoor.server.engine.state.TableScan;
+import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.ChainPublisher;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.GraphCodec;
+import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.ReplicaReport;
+import com.hexmoor.server.wire.ResultStream;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ledger's deterministic state machine, and the only interface to the packages below this one. Its input is slices,
+ * history records, and other ledgers' results; its output is the publication, the history and snapshots. Call it only on
+ * the node thread.
+ */
+public final class LedgerEngine {
+    /** Estimates the operation count of a slice that is not yet parsed. */
+    private static final int TYPICAL_ITEM_BYTES = 40;
+
+    private static final long CAPTURE_POLL_INTERVAL_NANOS = 5_000_000;
+
+    private final Accounts accounts;
+    private final AccountHash accountHash;
+    private final Decider decider;
+    private final DependencyGraph graph;
+    private final ChainPublisher publisher;
+    private final List<AccountCapture> captures = new ArrayList<>();
+
+    private final int ledger;
+    private final History history;
+    private final IdKeys idKeys;
+    private final PlanRunner runner;
+    private final PlanPipeline pipeline;
+    private final PlanInput input = new PlanInput();
+    private final NodeRuntime runtime;
+    private final WorkerSelector selector = new WorkerSelector();
+    private final boolean selectsWorkers;
+    private final int parallelThreshold;
+    private final HistoryRecord record = new HistoryRecord();
+    private LogCursor cursor = LogCursor.START;
+    private long markedPosition;
+    private long lastOperationPosition;
+    private long nextHashPosition;
+    private long nextCaptureNanos;
+
+    public LedgerEngine(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
+        Settings settings = runtime.getCluster().settings();
+        this.ledger = ledger;
+        this.accounts = accounts;
+        this.history = history;
+        idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
+        int hashRangeBits = settings.getInt("hash_range_bits", 20);
+        accountHash = new AccountHash(accounts, hashRangeBits);
+        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
+        decider = new Decider(history, accounts.getQueuePools(), new OutcomeHash(hashRangeBits));
+        graph = decider.graph;
+        publisher = new ChainPublisher(graph);
+        this.runtime = runtime;
+        String ledgerCode = runtime.getCluster().ledgers().get(ledger);
+        IntFunction<Plan> createPlan =
+                idShardCount -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length, idShardCount);
+        runner = new PlanRunner(createPlan.apply(1), history, idIndex, accounts.shards, decider);
+        parallelThreshold = settings.getInt("parallel_threshold", 1024);
+        pipeline = new PlanPipeline(runner, idIndex, runtime.getWorkers(), createPlan, parallelThreshold);
+        selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
+    }
+
+    /** Returns the end of the executed input; operations through it may still be undecided. */
+    public LogCursor getCursor() {
+        return cursor;
+    }
+
+    public long getDecidedPosition() {
+        Decision oldest = graph.getOldest();
+        return oldest == null ? cursor.position() : oldest.position - 1;
+    }
+
+    /** Returns a position after which this ledger has no executed operation. */
+    public long getLastOperationPosition() {
+        return lastOperationPosition;
+    }
+
+    public long getDecidedCount() {
+        return decider.decidedCount;
+    }
+
+    public int getUndecidedCount() {
+        return graph.getUndecidedCount();
+    }
+
+    /** Returns the number of queue entries that were published in chains. */
+    public long getPublishedEntryCount() {
+        return publisher.getLinkCount();
+    }
+
+    /** Returns the oldest undecided operation, or null. The caller must not change it. */
+    public @Nullable Decision getOldestUndecided() {
+        return graph.getOldest();
+    }
+
+    public @Nullable Decision getNextUndecided(Decision decision) {
+        return graph.getNewer(decision);
+    }
+
+    public @Nullable Decision findUndecided(long position) {
+        return graph.findDecision(position);
+    }
+
+    /** Returns the sum of all opening balances. */
+    public BigInteger getIssued() {
+        return accounts.getIssued();
+    }
+
+    /** Returns the hashes that a relay can compare with other replicas'. */
+    public List<ReplicaReport.Hash> collectHashes() {
+        var hashes = new ArrayList<ReplicaReport.Hash>();
+        hashes.add(decider.outcomeHash.closeRanges(getDecidedPosition()));
+        if (graph.getUndecidedCount() == 0) {
+            hashes.add(new ReplicaReport.Hash(
+                    cursor.position(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, getStateHash()));
+        }
+        ReplicaReport.Hash completed = accountHash.getCompleted();
+        if (completed != null) {
+            hashes.add(completed);
+        }
+        return hashes;
+    }
+
+    /** See {@link DependencyGraph#findSaturatedAccounts}. */
+    public int findSaturatedAccounts(int maxUnsettledCount, List<Long> saturatedAccounts) {
+        return graph.findSaturatedAccounts(maxUnsettledCount, saturatedAccounts);
+    }
+
+    public long getStateHash() {
+        return accounts.getHash() + decider.outcomeHash.getTotal();
+    }
+
+    public long findLocation(long principal, long idHigh, long idLow) {
+        return runner.idChecker.findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
+    }
+
+    /**
+     * Executes the items of a slice that starts at the cursor, and applies the results that follow it. Those for earlier
+     * slices are applied first, which narrows the bounds that this slice's checks see.
+     *
+     * @param repairNanos the time from which the slice's undecided operations are overdue
+     */
+    public void executeSlice(ByteReader items, LogCursor end, ByteReader results, long repairNanos) {
+        decider.setRepairNanos(repairNanos);
+        long startPosition = cursor.position();
+        startInput(items.getArray(), false);
+        var parser = new SliceParser(items, startPosition, input, history);
+        if (canUseWorkers()
+                && selector.prefersWorkers()
+                && items.getRemaining() / TYPICAL_ITEM_BYTES >= parallelThreshold) {
+            // Neither job can be split, so they run side by side.
+            runtime.getWorkers().runAll(2, task -> {
+                if (task == 0) {
+                    decider.addResults(results, 0, startPosition);
+                } else {
+                    parser.prefetchItems();
+                    parser.parseBefore(nextHashPosition);
+                }
+            });
+        } else {
+            applyResults(results, 0, startPosition);
+            parser.parseBefore(nextHashPosition);
+        }
+        while (parser.hasRemaining()) {
+            hashAccountsIfDue(parser.getNextPosition());
+            parser.parseBefore(nextHashPosition);
+        }
+        finishInput(end);
+        if (decider.hasSkippedLaterResults()) {
+            applyResults(results, startPosition, Long.MAX_VALUE);
+        }
+    }
+
+    /**
+     * Executes history records that start at or before the cursor and end with a mark.
+     *
+     * @param ownLocation the location of bytes[offset] if they come from this replica's history, or else -1
+     */
+    public void executeRecords(byte[] bytes, int offset, int length, long ownLocation, long repairNanos) {
+        decider.setRepairNanos(repairNanos);
+        startInput(bytes, ownLocation >= 0);
+        input.acquireLines();
+        LogCursor end = cursor;
+        for (int start = offset, next; start < offset + length; start = next) {
+            next = record.parse(bytes, start);
+            if (record.position <= cursor.position()) {
+                continue;
+            }
+            if (record.isMark()) {
+                end = record.getCursor();
+            } else {
+                hashAccountsIfDue(record.position);
+                long location = input.inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
+                input.addOperation(
+                        record.position,
+                        record.timeMillis,
+                        location,
+                        record.outcome,
+                        record.payloadOffset,
+                        record.payloadLength);
+            }
+        }
+        finishInput(end);
+    }
+
+    /** Applies other replicas' reads and outcomes. */
+    public void applyResults(ByteReader results) {
+        applyResults(results, 0, Long.MAX_VALUE);
+    }
+
+    /** Makes the next publication repeat the reads and chains of all undecided operations. */
+    public void restartPublication() {
+        publisher.restart();
+    }
+
+    /** Returns the outcomes, reads and chain links that are new. The caller clears the stream once it has sent them. */
+    public ResultStream collectPublication(boolean hasSubscribers) {
+        publisher.publishReads(ledger, decider.results);
+        if (hasSubscribers && accounts.scheduling == Scheduling.DEFERRED) {
+            publisher.publishChains(decider.results);
+        }
+        return decider.results;
+    }
+
+    /** Reports account as of the cursor, now or once the operations on it are decided. */
+    public void observeAccount(long account, BalanceObserver observer, long token) {
+        accounts.getShard(account).observe(account, observer, token);
+    }
+
+    public int countWaitingObservers(long account) {
+        return accounts.getShard(account).countWaitingReads(account);
+    }
+
+    /** Visits every account as of the cursor, in steps of {@link #doWork}, and then passes that position to onCaptured. */
+    public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
+        long position = cursor.position();
+        captures.add(new AccountCapture(accounts, visitor, () -> onCaptured.accept(position)));
+    }
+
+    /** Starts a snapshot of the account tables, which {@link #encodeState} at the same cursor completes. */
+    public TableScan startCheckpointScan(boolean full, Supplier<AccountVisitor> createVisitor) {
+        return new TableScan(accounts, table -> table.startSnapshot(!full, true, createVisitor.get()));
+    }
+
+    /** Advances the work that needs no input, and returns a deadline. */
+    public long doWork(long nowNanos) {
+        long deadline = graph.rescanIfDue(nowNanos);
+        graph.drain();
+        return Math.min(deadline, advanceCaptures(nowNanos));
+    }
+
+    /** Records the cursor in the history, where input without operations has advanced it. */
+    public void markCursor() {
+        if (markedPosition < cursor.position()) {
+            history.appendMark(cursor);
+            markedPosition = cursor.position();
+        }
+    }
+
+    /** Encodes the state that the account tables and the id index do not hold. */
+    public void encodeState(ByteWriter out) {
+        cursor.encode(out);
+        out.writeSizedBytes(accounts.getIssued().toByteArray());
+        decider.outcomeHash.encode(out);
+        GraphCodec.encode(graph, out);
+    }
+
+    public void restoreState(ByteReader in) {
+        cursor = LogCursor.decode(in);
+        markedPosition = cursor.position();
+        lastOperationPosition = cursor.position();
+        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
+        accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
+        decider.outcomeHash.decode(in);
+        GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
+        for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
+            if (decision.originalPosition != 0) {
+                decider.waitForOriginal(decision);
+            } else {
+                history.read(decision.location, record);
+                graph.addOutcome(decision, record.outcome);
+            }
+        }
+        graph.drain();
+    }
+
+    private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
+        try {
+            decider.addResults(results, afterPosition, throughPosition);
+        } finally {
+            decider.storeOutcomes();
+        }
+        graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
+    }
+
+    private long advanceCaptures(long nowNanos) {
+        if (captures.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextCaptureNanos) {
+            // A completion callback may start another capture.
+            List.copyOf(captures).stream().filter(AccountCapture::advance).forEach(captures::remove);
+            nextCaptureNanos =
+                    nowNanos + (isCaptureScanning() ? TableScan.STEP_INTERVAL_NANOS : CAPTURE_POLL_INTERVAL_NANOS);
+        }
+        return nextCaptureNanos;
+    }
+
+    private boolean isCaptureScanning() {
+        return !captures.isEmpty() && captures.stream().anyMatch(AccountCapture::isScanning);
+    }
+
+    /** During a capture a write visits the record that it replaces, and the visitor may run only on the node thread. */
+    private boolean canUseWorkers() {
+        return accounts.shards.length > 1 && !isCaptureScanning();
+    }
+
+    /** Resolving an entry is a small part of an operation's work, but it also needs only one pass. */
+    private int getMinParallelEntryCount() {
+        return canUseWorkers() && selector.prefersWorkers() ? Math.ceilDiv(parallelThreshold, 2) : Integer.MAX_VALUE;
+    }
+
+    private void startInput(byte[] bytes, boolean inHistory) {
+        input.bytes = bytes;
+        input.inHistory = inHistory;
+        input.count = 0;
+    }
+
+    private void runLargeInput() {
+        long startNanos = runtime.getNanoTime();
+        if (selector.prefersWorkers()) {
+            pipeline.runInput(getMinParallelEntryCount());
+        } else {
+            runner.runInput();
+        }
+        if (selectsWorkers) {
+            selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
+        }
+    }
+
+    /** Replicas see different slice boundaries, so the input is split before the first operation of each hash range. */
+    private void hashAccountsIfDue(long position) {
+        if (position >= nextHashPosition) {
+            runInput();
+            graph.drain();
+            accountHash.startCapture(position);
+            nextHashPosition = accountHash.getNextRangeStart(position);
+        }
+    }
+
+    private void runInput() {
+        if (input.count > 0) {
+            lastOperationPosition = input.positions[input.count - 1];
+            if (canUseWorkers() && input.count >= parallelThreshold) {
+                runLargeInput();
+            } else {
+                runner.runInput();
+            }
+            input.count = 0;
+        } else {
+            decider.completeResults();
+        }
+    }
+
+    private void finishInput(LogCursor end) {
+        runInput();
+        cursor = end;
+        if (input.inHistory) {
+            markedPosition = end.position();
+        } else if (lastOperationPosition > markedPosition) {
+            markCursor();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package com.hexmoor.server.engine.rules;
+
+import com.hexmoor.protocol.codec.Operation;
+
+/**
+ * The keys that operations claim. Transfers and updates claim (principal, id). An open claims the account number, and
+ * the creation of the ledger a key of its own, whoever the principal is.
+ *
+ * @param salt keeps a client from choosing ids that collide in the index
+ */
+public record IdKeys(long salt) {
+    public long hashKey(long principal, Operation operation) {
+        return hashKey(getSpace(principal, operation), operation.idHigh, getLow(operation));
+    }
+
+    public long hashKey(long space, long high, long low) {
+        return mix(mix(mix(space + salt) ^ high) ^ low);
+    }
+
+    /** Returns principal for an operation with an id, and a negative number for each other type. */
+    public static long getSpace(long principal, Operation operation) {
+        boolean hasId = operation.type == Operation.TRANSFER || operation.type == Operation.UPDATE_ACCOUNT;
+        return hasId ? principal : -operation.type;
+    }
+
+    public static long getLow(Operation operation) {
+        return operation.type == Operation.OPEN_ACCOUNT ? operation.account : operation.idLow;
+    }
+
+    /** A bijective 64-bit finalizer. Stored hashes depend on it. */
+    public static long mix(long value) {
+        long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
+        mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
+        return mixed ^ mixed >>> 32;
+    }
+}

@@ -1,0 +1,285 @@
+package com.hexmoor.server.engine.state;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.AccountQueue;
+import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.PendingSums;
+import com.hexmoor.server.graph.QueuePool;
+import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.wire.ResultStream;
+import java.math.BigInteger;
+
+/**
+ * The accounts that one worker owns, and the rules for checking and changing them.
+ *
+ * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as of the last
+ * executed operation and assuming that no undecided close commits.
+ */
+public final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.Store {
+    public final AccountTable table;
+    public final QueuePool queues;
+    final PendingSums sums;
+    public final PlanVolumes volumes = new PlanVolumes();
+
+    // The interval that a check's balance must lie in, and the code otherwise; see loadInterval.
+    private long minimum;
+    private long maximum;
+    private int code;
+
+    /** Keeps the prefetching loads from being optimized away. */
+    public long prefetchSum;
+
+    // The opening balances since start, as sums of their upper and lower halves, which cannot wrap.
+    private long issuedUpper;
+    private long issuedLower;
+
+    public AccountShard(Scheduling scheduling, int shardCount) {
+        table = new AccountTable(shardCount);
+        queues = new QueuePool(scheduling, this);
+        sums = new PendingSums(queues, this);
+    }
+
+    BigInteger getIssuedSinceStart() {
+        return BigInteger.valueOf(issuedUpper).shiftLeft(32).add(BigInteger.valueOf(issuedLower));
+    }
+
+    /** Sets the slots of the checks in this shard's region. */
+    public void findSlots(PlanChecks checks, int shardIndex) {
+        table.findAll(
+                checks.accounts,
+                checks.slots,
+                checks.regions.getStart(shardIndex),
+                checks.regions.getLimit(shardIndex));
+    }
+
+    /**
+     * Sets and returns check's read as of the last executed operation, as if undecided debits and credits of the given
+     * magnitudes followed it. Changes no account.
+     */
+    public long evaluate(PlanChecks checks, int check, long debits, long credits) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        long read;
+        if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
+            loadLegInterval(slot, checks.amounts[check]);
+            read = sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+        } else {
+            read = evaluateUncommon(checks, check, debits, credits);
+        }
+        checks.reads[check] = read;
+        return read;
+    }
+
+    /** Like {@link #evaluate}, as if the amounts in volumes were undecided; then adds check's amount to them. */
+    public long evaluateWithVolumes(PlanChecks checks, int check) {
+        int offset = volumes.getOffset(checks.accounts[check]);
+        long read = evaluate(checks, check, volumes.getDebits(offset), volumes.getCredits(offset));
+        if (!LegRead.isFailure(read)) {
+            volumes.addAmount(offset, checks.amounts[check]);
+        }
+        return read;
+    }
+
+    /** Applies the effect of an evaluated check whose operation is committed. */
+    public void apply(PlanChecks checks, int check) {
+        if (checks.getKind(check) != PlanChecks.LEG) {
+            applyAdministration(checks, check);
+            return;
+        }
+        long slot = checks.slots[check];
+        AccountQueue queue = sums.findQueue(table.getTag(slot));
+        if (queue == null) {
+            table.addToBalance(slot, checks.amounts[check]);
+        } else {
+            queue.addCommitted(checks.amounts[check]);
+        }
+    }
+
+    /** Adds the amount of a passed check whose operation is undecided, and sets its handle. */
+    public void addPassedCheck(PlanChecks checks, int check, long position) {
+        long slot = checks.slots[check];
+        long amount = checks.amounts[check];
+        checks.handles[check] = amount == 0
+                ? PlanChecks.NO_HANDLE
+                : sums.addPassedLeg(
+                        getOrCreateTag(checks.accounts[check], slot),
+                        table.getBalance(slot),
+                        position,
+                        checks.getRank(check),
+                        amount);
+    }
+
+    /**
+     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it, and sets its handle.
+     *
+     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     */
+    public void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
+        if (checks.reads[check] == LegRead.UNSETTLED) {
+            appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
+        } else if (rejected || LegRead.isFailure(checks.reads[check])) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+        } else {
+            addPassedCheck(checks, check, position);
+        }
+    }
+
+    /** Returns the limit and frozen flag of an account, as the history stores them for an update. */
+    public long getPackedTerms(long slot) {
+        return table.getOverdraftLimit(slot) | (table.getState(slot) == Operation.STATE_FROZEN ? Long.MIN_VALUE : 0);
+    }
+
+    /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
+    public void observe(long account, BalanceObserver observer, long token) {
+        long slot = table.find(account);
+        if (slot < 0) {
+            observer.onBalance(token, account, 0, 0, ResultStream.STATE_NOT_FOUND);
+        } else if (table.getTag(slot) == 0) {
+            observer.onBalance(
+                    token, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
+        } else {
+            getOrCreateQueue(account, slot)
+                    .observe(observer, token, table.getOverdraftLimit(slot), table.getState(slot));
+        }
+    }
+
+    public int countWaitingReads(long account) {
+        long slot = table.find(account);
+        AccountQueue queue = slot < 0 ? null : sums.findQueue(table.getTag(slot));
+        return queue == null ? 0 : queue.getObserverCount();
+    }
+
+    /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
+    public AccountQueue restoreQueue(long account) {
+        return sums.getOrCreateQueue(getOrCreateTag(account, table.find(account)), 0);
+    }
+
+    @Override
+    public long getBalance(long account) {
+        return table.getBalance(table.find(account));
+    }
+
+    @Override
+    public void findSlots(long[] accounts, long[] slots, int count) {
+        table.findAll(accounts, slots, 0, count);
+    }
+
+    @Override
+    public void addToBalance(long slot, long amount) {
+        table.addToBalance(slot, amount);
+    }
+
+    @Override
+    public void clearTag(long slot) {
+        table.setTag(slot, 0);
+    }
+
+    @Override
+    public void onEmpty(AccountQueue queue) {
+        long slot = table.find(queue.getAccount());
+        table.setBalance(slot, queue.getBalance());
+        table.setTag(slot, sums.releaseQueue(queue));
+    }
+
+    @Override
+    public void onClosed(AccountQueue queue, long overdraftLimit) {
+        table.setTerms(table.find(queue.getAccount()), overdraftLimit, Operation.STATE_CLOSED);
+    }
+
+    private long evaluateUncommon(PlanChecks checks, int check, long debits, long credits) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        if (kind == PlanChecks.OPEN || kind == PlanChecks.NETTED_LEG) {
+            // The id check has already rejected a second open.
+            return LegRead.PASSED;
+        }
+        if (slot < 0) {
+            return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
+        }
+        loadInterval(checks, check);
+        return sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+    }
+
+    private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
+        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
+        loadInterval(checks, check);
+        boolean updates = checks.getKind(check) == PlanChecks.UPDATE;
+        if (updates && checks.getState(check) == Operation.STATE_CLOSED) {
+            checks.handles[check] = queue.appendClose(position, code, minimum, maximum, getNewLimit(checks, check));
+            return;
+        }
+        checks.handles[check] = queue.append(position, amount, checks.getRank(check), code, minimum, maximum);
+        if (updates && code != Outcome.ACCOUNT_CLOSED) {
+            // Only an undecided close can still reject this update, and that close would restore the limit.
+            applyAdministration(checks, check);
+        }
+    }
+
+    private void applyAdministration(PlanChecks checks, int check) {
+        if (checks.getKind(check) == PlanChecks.OPEN) {
+            long balance = checks.amounts[check];
+            table.insert(checks.accounts[check], balance, checks.getOverdraftLimit(check), checks.getState(check));
+            issuedUpper += balance >> 32;
+            issuedLower += balance & 0xFFFF_FFFFL;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            long slot = checks.slots[check];
+            int state = checks.getState(check);
+            table.setTerms(
+                    slot, getNewLimit(checks, check), state == Operation.UNCHANGED ? table.getState(slot) : state);
+        }
+    }
+
+    private int getOrCreateTag(long account, long slot) {
+        int tag = table.getTag(slot);
+        if (tag == 0) {
+            tag = sums.createTag(account);
+            table.setTag(slot, tag);
+        }
+        return tag;
+    }
+
+    private AccountQueue getOrCreateQueue(long account, long slot) {
+        return sums.getOrCreateQueue(getOrCreateTag(account, slot), table.getBalance(slot));
+    }
+
+    private long getNewLimit(PlanChecks checks, int update) {
+        long limit = checks.getOverdraftLimit(update);
+        return limit == Operation.UNCHANGED ? table.getOverdraftLimit(checks.slots[update]) : limit;
+    }
+
+    /** States a check of an existing account as an interval for the balance; (1, 0) is the empty interval. */
+    private void loadInterval(PlanChecks checks, int check) {
+        int state = table.getState(checks.slots[check]);
+        if (checks.getKind(check) == PlanChecks.CONDITION) {
+            setInterval(checks.getMinimum(check), checks.getMaximum(check), Outcome.CONDITION_FAILED);
+        } else if (state == Operation.STATE_CLOSED) {
+            setInterval(1, 0, Outcome.ACCOUNT_CLOSED);
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            boolean closes = checks.getState(check) == Operation.STATE_CLOSED;
+            setInterval(closes ? 0 : Long.MIN_VALUE, closes ? 0 : Long.MAX_VALUE, Outcome.BALANCE_NOT_ZERO);
+        } else if (state == Operation.STATE_FROZEN && checks.amounts[check] < 0) {
+            setInterval(1, 0, Outcome.ACCOUNT_FROZEN);
+        } else {
+            loadLegInterval(checks.slots[check], checks.amounts[check]);
+        }
+    }
+
+    /** Selects by a mask, because a shard's debits and credits alternate at random. */
+    private void loadLegInterval(long slot, long amount) {
+        long debitMask = amount >> 63;
+        setInterval(
+                ((-table.getOverdraftLimit(slot) - amount) & debitMask) | (Long.MIN_VALUE & ~debitMask),
+                Long.MAX_VALUE - (amount & ~debitMask),
+                (Outcome.INSUFFICIENT_FUNDS & (int) debitMask) | (Outcome.BALANCE_OVERFLOW & ~(int) debitMask));
+    }
+
+    private void setInterval(long newMinimum, long newMaximum, int newCode) {
+        minimum = newMinimum;
+        maximum = newMaximum;
+        code = newCode;
+    }
+}

@@ -1,0 +1,128 @@
+package com.hexmoor.server.replica;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.engine.state.TableScan;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a replica's checkpoints while it executes. A checkpoint is the accounts and the undecided operations at one
+ * cursor, and is committed only after the history and the id index are durable through that cursor.
+ */
+final class Checkpointer {
+    /** What a checkpoint holds besides the accounts. */
+    record Metadata(long historyLocation, byte[] idManifest, byte[] engineState) {
+        byte[] encode() {
+            return new ByteWriter()
+                    .writeVarint(historyLocation)
+                    .writeSizedBytes(idManifest)
+                    .writeSizedBytes(engineState)
+                    .toByteArray();
+        }
+
+        static Metadata decode(byte[] bytes) {
+            var in = new ByteReader(bytes);
+            return new Metadata(in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final LedgerEngine engine;
+    private final History history;
+    private final IdIndex idIndex;
+    private final CheckpointStore store;
+    private final long intervalNanos;
+    private final int slotBudget;
+    private long nextStartNanos;
+    private long checkpointedDecidedCount;
+    private long checkpointedOperationPosition;
+    private long completedCount;
+    private @Nullable Attempt attempt;
+
+    Checkpointer(NodeRuntime runtime, LedgerEngine engine, History history, IdIndex idIndex, CheckpointStore store) {
+        this.runtime = runtime;
+        this.engine = engine;
+        this.history = history;
+        this.idIndex = idIndex;
+        this.store = store;
+        intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
+        slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
+        checkpointedOperationPosition = engine.getLastOperationPosition();
+        scheduleNext();
+    }
+
+    long getCompletedCount() {
+        return completedCount;
+    }
+
+    /** Must be called between inputs, and not while the replica replays its own history. */
+    long doWork(long nowNanos) {
+        if (attempt == null && nowNanos >= nextStartNanos) {
+            if (engine.getDecidedCount() == checkpointedDecidedCount
+                    && engine.getLastOperationPosition() == checkpointedOperationPosition) {
+                scheduleNext();
+            } else {
+                attempt = new Attempt();
+            }
+        }
+        return attempt == null ? nextStartNanos : attempt.advance(nowNanos);
+    }
+
+    /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
+    private void scheduleNext() {
+        nextStartNanos =
+                runtime.getNanoTime() + intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
+    }
+
+    private final class Attempt {
+        private final CheckpointStore.Writer writer;
+        private final TableScan scan;
+        private final long historyLocation;
+        private final ByteWriter engineState = new ByteWriter();
+        private byte @Nullable [] idManifest;
+        private boolean historyDurable;
+        private boolean scanned;
+        private boolean committing;
+        private long nextStepNanos;
+
+        Attempt() {
+            checkpointedDecidedCount = engine.getDecidedCount();
+            checkpointedOperationPosition = engine.getLastOperationPosition();
+            engine.markCursor();
+            historyLocation = history.getEndLocation();
+            engine.encodeState(engineState);
+            boolean full = store.needsFullCheckpoint();
+            CheckpointStore.Writer started = store.startCheckpoint(full);
+            writer = started;
+            scan = engine.startCheckpointScan(full, started::createVisitor);
+            history.sync(() -> historyDurable = true);
+            idIndex.checkpoint(manifest -> idManifest = manifest);
+        }
+
+        long advance(long nowNanos) {
+            if (!scanned) {
+                if (nowNanos >= nextStepNanos) {
+                    scanned = !writer.isBacklogged() && scan.advanceOnWorkers(runtime.getWorkers(), slotBudget);
+                    writer.flush();
+                    nextStepNanos = nowNanos + TableScan.STEP_INTERVAL_NANOS;
+                }
+                return nextStepNanos;
+            }
+            if (historyDurable && idManifest != null && !committing) {
+                committing = true;
+                writer.commit(new Metadata(historyLocation, idManifest, engineState.toByteArray()).encode(), () -> {
+                    idIndex.confirmCheckpoint();
+                    completedCount++;
+                    attempt = null;
+                    scheduleNext();
+                });
+            }
+            return Long.MAX_VALUE;
+        }
+    }
+}

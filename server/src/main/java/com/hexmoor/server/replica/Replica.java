@@ -1,0 +1,224 @@
+package com.hexmoor.server.replica;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.query.QueryQueues;
+import com.hexmoor.server.query.ReplicaQueries;
+import com.hexmoor.server.query.ReplicaView;
+import com.hexmoor.server.replica.input.Inbox;
+import com.hexmoor.server.replica.input.InputRunner;
+import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.OutcomeRepair;
+import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryScrubber;
+import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ReplicaReport;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
+final class Replica implements ReplicaView {
+    private static final long SYNC_INTERVAL_NANOS = 1_000_000_000;
+
+    final LedgerEngine engine;
+    final IdIndex idIndex;
+    final Inbox inbox = new Inbox();
+    final CatchUp catchUp;
+    final OutcomeRepair repair;
+    final Checkpointer checkpointer;
+    final HistoryScrubber scrubber;
+    final ReplicaQueries queries;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final CheckpointStore checkpoints;
+    private final History history;
+    private final InputRunner input;
+
+    private @Nullable ByteWriter spareReply;
+    private long durablePosition;
+    private boolean syncing;
+    private long nextSyncNanos;
+
+    /** Loads the last checkpoint; throws {@link CorruptDataException} if the files fail their checks. */
+    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, QueryQueues queryQueues) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        long memoryBytes = (long) (runtime.getMemoryBytes() * estimateMemoryShare(runtime, ledger));
+
+        var accounts = new Accounts(runtime);
+        checkpoints = new CheckpointStore(runtime, directory.getCheckpointDirectory());
+        byte[] stored = checkpoints.load(accounts::restoreAccount);
+        Checkpointer.Metadata metadata = stored == null ? null : Checkpointer.Metadata.decode(stored);
+        accounts.markCheckpointed();
+        long replayLocation = metadata == null ? 0 : metadata.historyLocation();
+        long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
+        idIndex = new IdIndex(
+                runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), idMemoryBytes);
+        // An open file would keep its disk space after the rebuild has deleted it.
+        try {
+            history = new History(runtime, directory.getHistoryDirectory(), replayLocation);
+        } catch (CorruptDataException exception) {
+            idIndex.close();
+            throw exception;
+        }
+        engine = new LedgerEngine(runtime, ledger, accounts, history, idIndex);
+        try {
+            if (metadata != null) {
+                engine.restoreState(new ByteReader(metadata.engineState()));
+            }
+        } catch (CorruptDataException exception) {
+            history.close();
+            idIndex.close();
+            throw exception;
+        }
+        List<NodeConfig> siblings = findSiblings(runtime, ledger);
+        input = new InputRunner(
+                runtime,
+                ledger,
+                engine,
+                inbox,
+                history,
+                idIndex,
+                replayLocation,
+                memoryBytes,
+                OutcomeRepair.DELAY_NANOS);
+        catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
+        repair = new OutcomeRepair(runtime, ledger, engine, history, peers, siblings);
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints);
+        scrubber = new HistoryScrubber(runtime, history);
+        queries = new ReplicaQueries(runtime, this, queryQueues);
+    }
+
+    static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
+        return runtime.getCluster().findReplicas(ledger).stream()
+                .filter(node -> node.index() != runtime.getSelf().index())
+                .toList();
+    }
+
+    /** Returns whether the replica is still replaying its own history, and so takes no other input. */
+    boolean isRecovering() {
+        return input.isReplaying();
+    }
+
+    long getDurablePosition() {
+        return durablePosition;
+    }
+
+    /** diskFull stops the input and the checkpoints, but not the answers. */
+    long doWork(long nowNanos, boolean diskFull) {
+        long deadline = input.doWork(nowNanos, diskFull);
+        deadline = Math.min(deadline, queries.doWork(nowNanos));
+        deadline = Math.min(deadline, repair.doWork(nowNanos));
+        if (!isRecovering() && !diskFull) {
+            deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
+            deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
+        }
+        return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
+    }
+
+    void onFetchHistory(Link link, long afterPosition) {
+        int replyBytes = CatchUp.getReplyBytes(runtime);
+        if (link.getQueuedBytes() > 8L * replyBytes + (1 << 20)) {
+            return;
+        }
+        if (!isRecovering()) {
+            engine.markCursor();
+        }
+        ByteWriter reply = spareReply == null ? new ByteWriter() : spareReply.clear();
+        spareReply = null;
+        reply.writeByte(MessageType.HISTORY).writeVarint(ledger).writeVarint(afterPosition);
+        history.fetchAfter(afterPosition, replyBytes, reply, filled -> {
+            link.send(filled);
+            // Reuse keeps a sibling's catch-up from filling this heap with large garbage; its last reply is short.
+            spareReply = filled.getLength() >= replyBytes / 4 ? filled : null;
+        });
+    }
+
+    ReplicaReport createReport(boolean hasDiskSpace) {
+        return input.createReport(hasDiskSpace && !isRecovering());
+    }
+
+    void close() {
+        queries.close();
+        history.close();
+        idIndex.close();
+        checkpoints.close();
+    }
+
+    @Override
+    public int getLedger() {
+        return ledger;
+    }
+
+    @Override
+    public History getHistory() {
+        return history;
+    }
+
+    @Override
+    public long getExecutedPosition() {
+        return engine.getCursor().position();
+    }
+
+    @Override
+    public long getDecidedPosition() {
+        return engine.getDecidedPosition();
+    }
+
+    @Override
+    public long findLocation(long principal, long idHigh, long idLow) {
+        return engine.findLocation(principal, idHigh, idLow);
+    }
+
+    @Override
+    public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
+        engine.captureAccounts(visitor, onCaptured);
+    }
+
+    @Override
+    public BigInteger getIssued() {
+        return engine.getIssued();
+    }
+
+    /** Splits a node's memory half by its ledgers' expected loads and half evenly, in case that expectation is wrong. */
+    private static double estimateMemoryShare(NodeRuntime runtime, int ledger) {
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        double loadShare = LedgerPlacement.estimateShare(List.of(ledger), ledgerCount)
+                / LedgerPlacement.estimateShare(hosted, ledgerCount);
+        return (loadShare + 1.0 / hosted.size()) / 2;
+    }
+
+    private long syncHistory(long nowNanos) {
+        long position = getExecutedPosition();
+        if (syncing || position == durablePosition) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextSyncNanos) {
+            return nextSyncNanos;
+        }
+        syncing = true;
+        nextSyncNanos = nowNanos + SYNC_INTERVAL_NANOS;
+        engine.markCursor();
+        history.sync(() -> {
+            syncing = false;
+            durablePosition = position;
+        });
+        return Long.MAX_VALUE;
+    }
+}

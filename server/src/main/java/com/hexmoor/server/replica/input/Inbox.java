@@ -1,0 +1,124 @@
+package com.hexmoor.server.replica.input;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
+public final class Inbox {
+    sealed interface Item {
+        int getByteCount();
+    }
+
+    /** live says that the slice comes from a relay, which will also forward the other ledgers' reads. */
+    record SliceItem(ByteReader items, LogCursor end, boolean live, int getByteCount) implements Item {}
+
+    record HistoryItem(byte[] bytes, int offset, int getByteCount) implements Item {}
+
+    public record ResultsItem(ByteReader results, int getByteCount) implements Item {}
+
+    public record BalancesItem(BalanceReader.Request request, int getByteCount) implements Item {}
+
+    /** Keeps a long run of empty items from growing without bound. */
+    private static final int ITEM_OVERHEAD_BYTES = 256;
+
+    /** A reply is executed in pieces of about this size, so that it does not hold up the node's other replicas. */
+    private static final int HISTORY_ITEM_BYTES = 256 << 10;
+
+    /** The oldest items, which {@link #takeEarlyResults} has passed. They precede newerItems. */
+    private final ArrayDeque<Item> scannedItems = new ArrayDeque<>();
+
+    private final ArrayDeque<Item> newerItems = new ArrayDeque<>();
+    private LogCursor cursor = LogCursor.START;
+    private long byteCount;
+
+    /** Returns the end of the received input. */
+    public LogCursor getCursor() {
+        return cursor;
+    }
+
+    /** Sets where the input starts, before any is added. */
+    void setCursor(LogCursor start) {
+        cursor = start;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public boolean isEmpty() {
+        return scannedItems.isEmpty() && newerItems.isEmpty();
+    }
+
+    /** Adds the slice if it starts at the cursor, and returns whether it does. */
+    public boolean addSlice(LogCursor start, LogCursor end, ByteReader sliceItems, boolean live) {
+        if (!start.equals(cursor)) {
+            return false;
+        }
+        cursor = end;
+        add(new SliceItem(sliceItems, end, live, sliceItems.getRemaining()));
+        return true;
+    }
+
+    /** Adds a sibling's records that follow afterPosition, and returns whether they advance the cursor. */
+    public boolean addHistory(long afterPosition, ByteReader records) {
+        if (afterPosition > cursor.position() || !records.hasRemaining()) {
+            return false;
+        }
+        var mark = new HistoryRecord();
+        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - History.getRecordBytes(0));
+        if (mark.position <= cursor.position()) {
+            return false;
+        }
+        cursor = mark.getCursor();
+        while (records.hasRemaining()) {
+            int byteCount = HistoryRecord.measureThroughMark(
+                    records.getArray(), records.getOffset(), Math.min(HISTORY_ITEM_BYTES, records.getRemaining()));
+            add(new HistoryItem(records.getArray(), records.skip(byteCount), byteCount));
+        }
+        return true;
+    }
+
+    /** Queues results behind the slices that they may refer to. */
+    public void addResults(ByteReader results) {
+        add(new ResultsItem(results, results.getRemaining()));
+    }
+
+    public void add(Item item) {
+        newerItems.add(item);
+        byteCount += item.getByteCount() + ITEM_OVERHEAD_BYTES;
+    }
+
+    Item remove() {
+        Item item = scannedItems.isEmpty() ? newerItems.remove() : scannedItems.remove();
+        byteCount -= item.getByteCount() + ITEM_OVERHEAD_BYTES;
+        return item;
+    }
+
+    /** Removes and returns the results at the head. Returns an empty reader if the head is another item or absent. */
+    ByteReader pollResults() {
+        Item head = scannedItems.isEmpty() ? newerItems.peek() : scannedItems.peek();
+        return head instanceof ResultsItem ? ((ResultsItem) remove()).results() : new ByteReader();
+    }
+
+    /**
+     * Returns the oldest results that it has not returned before, or null. Results at the head leave the inbox. Any
+     * others also keep their turn, because they may refer to the slices ahead of them.
+     */
+    @Nullable
+    ByteReader takeEarlyResults() {
+        while (!newerItems.isEmpty()) {
+            scannedItems.add(newerItems.remove());
+            if (scannedItems.getLast() instanceof ResultsItem(ByteReader results, int resultBytes)) {
+                if (scannedItems.size() == 1) {
+                    remove();
+                }
+                return new ByteReader().wrap(results.getArray(), results.getOffset(), resultBytes);
+            }
+        }
+        return null;
+    }
+}

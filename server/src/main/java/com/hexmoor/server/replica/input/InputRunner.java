@@ -1,0 +1,128 @@
+package com.hexmoor.server.replica.input;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.wire.ReplicaReport;
+import java.util.ArrayList;
+
+/** Moves a replica's input through its engine: first its own history, and then its inbox, as far as memory allows. */
+public final class InputRunner {
+    private static final long BLOCKED_INTERVAL_NANOS = 5_000_000;
+    /** The input to execute before publishing and returning to the event loop. */
+    private static final int TURN_BYTES = 256 << 10;
+
+    private final LedgerEngine engine;
+    private final Inbox inbox;
+    private final History history;
+    private final IdIndex idIndex;
+    private final BalanceReader balances;
+    private final long repairDelayNanos;
+    private final int maxUndecidedCount;
+    private final int maxUnsettledPerAccount;
+    private final long maxUnwrittenBytes;
+    /** The part of the history that remains to be replayed starts here; -1 afterwards. */
+    private long replayLocation;
+
+    /**
+     * @param memoryBytes the replica's share of the heap
+     * @param repairDelayNanos how long an operation from a relay's feed may wait for that relay
+     */
+    public InputRunner(
+            NodeRuntime runtime,
+            int ledger,
+            LedgerEngine engine,
+            Inbox inbox,
+            History history,
+            IdIndex idIndex,
+            long replayLocation,
+            long memoryBytes,
+            long repairDelayNanos) {
+        this.engine = engine;
+        this.inbox = inbox;
+        this.history = history;
+        this.idIndex = idIndex;
+        this.replayLocation = replayLocation;
+        this.repairDelayNanos = repairDelayNanos;
+        maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 250_000);
+        maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
+        maxUnwrittenBytes = Math.clamp(memoryBytes / 8, 16 << 20, 256 << 20);
+        balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
+    }
+
+    /** Returns whether the replica is still replaying its own history, and so takes no other input. */
+    public boolean isReplaying() {
+        return replayLocation >= 0;
+    }
+
+    /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
+    public long doWork(long nowNanos, boolean diskFull) {
+        long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
+        balances.doWork();
+        return deadline;
+    }
+
+    public ReplicaReport createReport(boolean available) {
+        var saturatedAccounts = new ArrayList<Long>();
+        int stalledCheckCount = engine.findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
+        return new ReplicaReport(
+                engine.getCursor().position(),
+                available,
+                stalledCheckCount >= maxUndecidedCount / 2,
+                saturatedAccounts,
+                engine.collectHashes());
+    }
+
+    private long executeInput(long nowNanos, boolean diskFull) {
+        for (int executedBytes = 0; isReplaying() || !inbox.isEmpty(); ) {
+            // The results that would lift the cap may wait behind slices.
+            ByteReader earlyResults = isAboveCap() ? inbox.takeEarlyResults() : null;
+            if (earlyResults != null) {
+                engine.applyResults(earlyResults);
+                continue;
+            }
+            // The cap on undecided operations cannot deadlock: every participant has executed the oldest one.
+            if (diskFull || idIndex.isBacklogged() || history.getUnwrittenBytes() > maxUnwrittenBytes || isAboveCap()) {
+                return nowNanos + BLOCKED_INTERVAL_NANOS;
+            }
+            if (executedBytes >= TURN_BYTES) {
+                return nowNanos;
+            }
+            executedBytes += isReplaying() ? replayHistory() : executeItem(nowNanos);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private boolean isAboveCap() {
+        return engine.getUndecidedCount() > maxUndecidedCount;
+    }
+
+    private int replayHistory() {
+        byte[] records = history.readForReplay(replayLocation, TURN_BYTES);
+
+        engine.executeRecords(records, 0, records.length, replayLocation, 0);
+        replayLocation = records.length == 0 ? -1 : replayLocation + records.length;
+        inbox.setCursor(engine.getCursor());
+        return records.length;
+    }
+
+    private int executeItem(long nowNanos) {
+        Inbox.Item item = inbox.remove();
+        switch (item) {
+            case Inbox.SliceItem slice -> {
+                long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
+                ByteReader results = inbox.pollResults();
+                engine.executeSlice(slice.items(), slice.end(), results, repairNanos);
+                return slice.getByteCount() + results.getRemaining();
+            }
+            case Inbox.HistoryItem records -> {
+                engine.executeRecords(records.bytes(), records.offset(), records.getByteCount(), -1, nowNanos);
+            }
+            case Inbox.ResultsItem results -> engine.applyResults(results.results());
+            case Inbox.BalancesItem reads -> balances.read(reads.request());
+        }
+        return item.getByteCount();
+    }
+}

@@ -1,0 +1,189 @@
+package com.hexmoor.server.replica.recovery;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.replica.input.Inbox;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Slice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the input that a replica is missing before a relay's window. The source is the sibling that is furthest
+ * ahead, because its history includes the outcomes; only if none is ahead is it a sequencer's log.
+ */
+public final class CatchUp {
+    private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long IDLE_INTERVAL_NANOS = 50_000_000;
+    private static final int MAX_INBOX_BYTES = 8 << 20;
+
+    private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
+
+    private final int ledger;
+    private final Inbox inbox;
+    private final PeerLinks peers;
+    private final List<NodeConfig> siblings;
+    private final List<NodeConfig> sequencers;
+
+    /** Null while the replica follows a relay. */
+    private @Nullable SiblingPositions positions;
+
+    private @Nullable Request pending;
+    private int sequencerIndex;
+    private int failedSliceCount;
+    private long nextSliceNanos;
+    private long lastWorkNanos;
+
+    /**
+     * The clock of all timeouts. It skips this node's long turns, during which replies wait in their sockets: blaming
+     * the siblings would send the replica to the log, whose operations lack outcomes and make the turns longer still.
+     */
+    private long activeNanos;
+
+    private @Nullable String problem;
+
+    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, List<NodeConfig> siblings) {
+        this.ledger = ledger;
+        this.inbox = inbox;
+        this.peers = peers;
+        this.siblings = siblings;
+        sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
+        // A sequencer serves one slice at a time, and every replica may need the log at once.
+        sequencerIndex = runtime.getSelf().zone() % sequencers.size();
+    }
+
+    public static int getReplyBytes(NodeRuntime runtime) {
+        return runtime.getCluster().settings().getInt("history_fetch_bytes", 4 << 20);
+    }
+
+    /** Returns why the last attempts failed, if an operator should know. */
+    @Nullable
+    public String getProblem() {
+        return problem;
+    }
+
+    public void setContradicted() {
+        problem = "the log contradicts what it has executed through position "
+                + inbox.getCursor().position() + ", so it refuses to follow the log";
+    }
+
+    /** Reports that the replica follows a relay again. */
+    public void finish() {
+        problem = null;
+        positions = null;
+        pending = null;
+        failedSliceCount = 0;
+        nextSliceNanos = 0;
+    }
+
+    public long doWork(long nowNanos) {
+        activeNanos = toActiveNanos(nowNanos);
+        lastWorkNanos = nowNanos;
+        return nowNanos + (advanceRequests(activeNanos) - activeNanos);
+    }
+
+    private long advanceRequests(long nowNanos) {
+        if (positions == null) {
+            positions = new SiblingPositions(ledger, peers, siblings, nowNanos + REPLY_TIMEOUT_NANOS);
+        }
+        long deadlineNanos = positions.pollSiblings(nowNanos);
+        if (pending != null && (nowNanos >= pending.deadlineNanos || !pending.link.isOpen())) {
+            abandonRequest(pending, positions, nowNanos);
+        }
+        if (pending == null && inbox.getByteCount() < MAX_INBOX_BYTES) {
+            pending = sendRequest(positions, nowNanos);
+        }
+        boolean hasFailed = pending != null && !pending.link.isOpen();
+        return Math.min(deadlineNanos, nowNanos + (hasFailed ? 1 : IDLE_INTERVAL_NANOS));
+    }
+
+    public void onPosition(Link link, long position) {
+        if (positions != null) {
+            positions.setPosition(link.getPeer(), position);
+        }
+    }
+
+    public void onHistory(Link link, ByteReader message) {
+        boolean advanced = inbox.addHistory(message.readVarint(), message);
+        problem = advanced ? null : problem;
+        if (positions != null) {
+            // A reply after the timeout often means that this node is the busy one.
+            positions.setExcludedUntil(link.getPeer(), 0);
+            if (!advanced) {
+                positions.setPosition(link.getPeer(), 0);
+            }
+        }
+        pending = isPending(link) ? null : pending;
+    }
+
+    public void onSlice(Link link, ByteReader message, long nowNanos) {
+        int status = message.readByte();
+        boolean advanced = false;
+        if (status == Slice.STATUS_OK) {
+            LogCursor start = LogCursor.decode(message);
+            LogCursor end = LogCursor.decode(message);
+            ByteReader items = message.readSection();
+            advanced = end.position() > start.position() && inbox.addSlice(start, end, items, false);
+            problem = advanced ? null : problem;
+        } else if (status == Slice.STATUS_CONTRADICTED) {
+            setContradicted();
+        } else if (status == Slice.STATUS_TRUNCATED && isPending(link)) {
+            problem = "the log no longer has its operations after position "
+                    + inbox.getCursor().position() + ", so it waits for a sibling";
+        }
+        if (isPending(link)) {
+            completeSliceRequest(advanced, toActiveNanos(nowNanos));
+        }
+    }
+
+    private long toActiveNanos(long nowNanos) {
+        return activeNanos + Math.min(nowNanos - lastWorkNanos, 2 * IDLE_INTERVAL_NANOS);
+    }
+
+    private boolean isPending(Link link) {
+        return pending != null && pending.link.equals(link);
+    }
+
+    /** Returns null if no source is due. */
+    private @Nullable Request sendRequest(SiblingPositions known, long nowNanos) {
+        LogCursor cursor = inbox.getCursor();
+        Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
+        var message = new ByteWriter();
+        if (sibling != null) {
+            message.writeByte(MessageType.FETCH_HISTORY).writeVarint(ledger).writeVarint(cursor.position());
+        } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
+            cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
+        } else {
+            return null;
+        }
+        Link link = peers.getLink(
+                sibling != null ? sibling : sequencers.get(sequencerIndex).index());
+        link.send(message);
+        return new Request(link, sibling != null, nowNanos + REPLY_TIMEOUT_NANOS);
+    }
+
+    private void abandonRequest(Request request, SiblingPositions known, long nowNanos) {
+        if (request.isToSibling) {
+            // A sibling whose disk hangs still reports its position. The exclusion outlasts a timeout of each other
+            // sibling, so that the log gets a turn.
+            known.setPosition(request.link.getPeer(), 0);
+            known.setExcludedUntil(request.link.getPeer(), nowNanos + siblings.size() * REPLY_TIMEOUT_NANOS);
+            pending = null;
+        } else {
+            completeSliceRequest(false, nowNanos);
+        }
+    }
+
+    private void completeSliceRequest(boolean advanced, long nowNanos) {
+        pending = null;
+        failedSliceCount = advanced ? 0 : Math.min(failedSliceCount + 1, sequencers.size());
+        sequencerIndex = advanced ? sequencerIndex : (sequencerIndex + 1) % sequencers.size();
+        nextSliceNanos = failedSliceCount == sequencers.size() ? nowNanos + IDLE_INTERVAL_NANOS : nowNanos;
+    }
+}

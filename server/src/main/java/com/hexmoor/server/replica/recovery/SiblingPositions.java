@@ -1,0 +1,89 @@
+package com.hexmoor.server.replica.recovery;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.MessageType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Polls a replica's siblings for their executed positions, during one catch-up. */
+final class SiblingPositions {
+    private static final long POLL_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+    private static final class Sibling {
+        long position;
+        boolean isAwaited = true;
+        long excludedUntilNanos;
+    }
+
+    private final PeerLinks peers;
+    private final ByteWriter request = new ByteWriter();
+    private final Map<Integer, Sibling> siblingsByNode = new LinkedHashMap<>();
+    private final long firstReplyDeadlineNanos;
+    private long nextPollNanos;
+
+    SiblingPositions(int ledger, PeerLinks peers, List<NodeConfig> siblings, long firstReplyDeadlineNanos) {
+        this.peers = peers;
+        this.firstReplyDeadlineNanos = firstReplyDeadlineNanos;
+        request.writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
+        siblings.forEach(node -> siblingsByNode.put(node.index(), new Sibling()));
+    }
+
+    /** Sends the requests that are due, and returns when the next ones are. */
+    long pollSiblings(long nowNanos) {
+        if (nowNanos >= nextPollNanos) {
+            nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+            siblingsByNode.forEach((node, sibling) -> {
+                Link link = peers.getLink(node);
+                if (!link.isOpen()) {
+                    setPosition(node, 0);
+                } else if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
+                    link.send(request);
+                }
+            });
+        }
+        return nextPollNanos;
+    }
+
+    void setPosition(int node, long position) {
+        Sibling sibling = siblingsByNode.get(node);
+        if (sibling != null) {
+            sibling.position = position;
+            sibling.isAwaited = false;
+        }
+    }
+
+    /** Keeps node from being chosen before untilNanos, whatever it reports. */
+    void setExcludedUntil(int node, long untilNanos) {
+        Sibling sibling = siblingsByNode.get(node);
+        if (sibling != null) {
+            sibling.excludedUntilNanos = untilNanos;
+        }
+    }
+
+    /** Returns whether a sibling may still send its first position. */
+    boolean isAwaitingFirstReplies(long nowNanos) {
+        return nowNanos < firstReplyDeadlineNanos
+                && siblingsByNode.values().stream().anyMatch(sibling -> sibling.isAwaited);
+    }
+
+    /** Returns the node index of the sibling that is furthest past position, which is also the least loaded one. */
+    @Nullable
+    Integer findFurthestAhead(long position, long nowNanos) {
+        Integer furthestNode = null;
+        long furthestPosition = position;
+        for (var entry : siblingsByNode.entrySet()) {
+            Sibling sibling = entry.getValue();
+            if (sibling.position > furthestPosition && nowNanos >= sibling.excludedUntilNanos) {
+                furthestNode = entry.getKey();
+                furthestPosition = sibling.position;
+            }
+        }
+        return furthestNode;
+    }
+}

@@ -1,0 +1,76 @@
+package com.hexmoor.server.engine;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.List;
+import java.util.Map;
+
+/** An engine of ledger 0 on simulated storage, whose operations have consecutive positions from 1. */
+final class EngineHarness {
+    private static final long PRINCIPAL = 1;
+
+    final LedgerEngine engine;
+    final Accounts accounts;
+
+    private final History history;
+
+    EngineHarness(Map<String, String> settings) {
+        NodeRuntime runtime = new ComponentHarness(1, settings).getRuntime();
+        history = new History(runtime, "history", 0);
+        accounts = new Accounts(runtime);
+        engine = new LedgerEngine(runtime, 0, accounts, history, new IdIndex(runtime, "ids", null, 1 << 20));
+    }
+
+    static Operation createOpening(long account, long openingBalance) {
+        var operation = new Operation();
+        operation.type = Operation.OPEN_ACCOUNT;
+        operation.account = account;
+        operation.openingBalance = openingBalance;
+        return operation;
+    }
+
+    /** Returns a transfer from account 1 to account 2 that stays undecided until ledger 1 answers. */
+    static Operation createExchange(long id, long amount) {
+        return new Operation()
+                .resetTransfer(0, id)
+                .addLeg(0, 1, -amount)
+                .addLeg(0, 2, amount)
+                .addLeg(1, 1, -1)
+                .addLeg(1, 2, 1);
+    }
+
+    /** Executes a slice that is followed by the outcome COMMITTED for each of committedPositions. */
+    void executeSlice(List<Operation> operations, long... committedPositions) {
+        var items = new ByteWriter();
+        for (Operation operation : operations) {
+            ByteWriter payload = new ByteWriter().writeVarint(PRINCIPAL);
+            OperationCodec.encode(operation, payload);
+            items.writeVarint(1).writeSizedBytes(payload.toByteArray());
+        }
+        var results = new ResultStream();
+        for (long position : committedPositions) {
+            results.addOutcome(position, Outcome.COMMITTED, 0, 0);
+        }
+        var resultBytes = new ByteWriter();
+        results.drainTo(resultBytes);
+        var end = new LogCursor(engine.getCursor().position() + operations.size(), 0);
+        engine.executeSlice(new ByteReader(items.toByteArray()), end, new ByteReader(resultBytes.toByteArray()), 0);
+    }
+
+    int readStoredOutcome(long id) {
+        var record = new HistoryRecord();
+        history.read(engine.findLocation(PRINCIPAL, 0, id), record);
+        return record.outcome;
+    }
+}

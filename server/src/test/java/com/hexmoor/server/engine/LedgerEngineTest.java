@@ -1,0 +1,34 @@
+package com.hexmoor.server.engine;
+
+import static com.hexmoor.server.engine.EngineHarness.createExchange;
+import static com.hexmoor.server.engine.EngineHarness.createOpening;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.storage.AccountTable;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LedgerEngineTest {
+    /** With hashRangeBits=2, the last slice starts a hash range; with 1, it also contains the start of one. */
+    @ParameterizedTest
+    @CsvSource({"1, 20", "1, 2", "1, 1", "1024, 20", "1024, 1"})
+    void appliesTheFollowingResultsToEarlierSlicesAndToTheSliceItself(String parallelThreshold, String hashRangeBits) {
+        var harness =
+                new EngineHarness(Map.of("parallel_threshold", parallelThreshold, "hash_range_bits", hashRangeBits));
+        assertThat(harness.accounts.shards).hasSizeGreaterThan(1);
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60)));
+
+        // Position 5 repeats position 3, so it reads the outcome that the same results have stored.
+        harness.executeSlice(List.of(createExchange(4, 30), createExchange(3, 60), createExchange(6, 10)), 4, 3, 6);
+
+        assertThat(harness.engine.getUndecidedCount()).isZero();
+        assertThat(List.of(3, 4, 6)).map(id -> harness.readStoredOutcome(id)).containsOnly(Outcome.COMMITTED);
+        assertThat(harness.accounts.getHash())
+                .isEqualTo(AccountTable.hashValues(1, 0, 0, Operation.STATE_OPEN)
+                        + AccountTable.hashValues(2, 100, 0, Operation.STATE_OPEN));
+    }
+}
