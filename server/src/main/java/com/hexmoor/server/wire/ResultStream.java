@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Outcome;
+import java.util.function.Consumer;
 
 /**
  * Encodes what execution finds, in the order found. Each record starts with a varint that holds its kind and its
@@ -29,12 +30,32 @@ public final class ResultStream {
     private static final int PLACEMENT = 5;
     private static final int BALANCE = 6;
     private static final int PASSED = 7;
-    private static final int KIND_BITS = 3;
+    private static final int COMMITTED_RANGE = 8;
+    private static final int MERGED = 9;
+    private static final int REPEAT = 10;
+    private static final int KIND_BITS = 4;
+
+    /** An upper bound on one record: a header and a read for every rank. */
+    public static final int MAX_RECORD_BYTES = 1024;
+
+    private static final Handler IGNORING_HANDLER = new Handler() {};
 
     /** Receives records. A record that a consumer does not override is ignored. */
     public interface Handler {
         /** originalPosition and originalTimeMillis are 0 unless outcome is a duplicate. */
         default void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {}
+
+        /** Every operation on ledger alone whose position is in [firstPosition, lastPosition] has committed. */
+        default void onCommittedRange(int ledger, long firstPosition, long lastPosition) {}
+
+        /** The operation at position repeats the one at originalPosition, whose outcome the sender does not know. */
+        default void onRepeat(long position, long originalPosition, long originalTimeMillis) {}
+
+        /**
+         * A relay's merge of passing reads. pendingParticipants has a bit for the index of each participant whose reads
+         * it lacks, so the operation commits if no bit is set in every such record.
+         */
+        default void onMerged(long position, int pendingParticipants, long tightestRead) {}
 
         /** The operations of a chunk have positions from firstPosition on. It precedes their outcomes from a relay. */
         default void onPlacement(long sequenceNumber, long firstPosition, long timeMillis) {}
@@ -77,6 +98,20 @@ public final class ResultStream {
         if (Outcome.isDuplicate(outcome)) {
             out.writeVarint(originalPosition).writeVarint(originalTimeMillis);
         }
+    }
+
+    public void addCommittedRange(int ledger, long firstPosition, long lastPosition) {
+        writeHeader(COMMITTED_RANGE, lastPosition).writeVarint(ledger).writeVarint(lastPosition - firstPosition);
+    }
+
+    public void addRepeat(long position, long originalPosition, long originalTimeMillis) {
+        writeHeader(REPEAT, position).writeVarint(position - originalPosition).writeVarint(originalTimeMillis);
+    }
+
+    public void addMerged(long position, int pendingParticipants, long tightestRead) {
+        writeHeader(MERGED, position)
+                .writeVarint(Integer.toUnsignedLong(pendingParticipants))
+                .writeVarint(tightestRead);
     }
 
     public void addPlacement(long sequenceNumber, long firstPosition, long timeMillis) {
@@ -135,6 +170,32 @@ public final class ResultStream {
         clear();
     }
 
+    /**
+     * Passes the records to consumer as streams of at most maxBytes each, which must exceed {@link #MAX_RECORD_BYTES}. An
+     * empty stream is one empty part.
+     */
+    public void splitIntoParts(int maxBytes, Consumer<ByteWriter> consumer) {
+        if (out.getLength() <= maxBytes) {
+            consumer.accept(out);
+            return;
+        }
+        var part = new ResultStream();
+        ByteReader in = new ByteReader().wrap(out.getArray(), 0, out.getLength());
+        for (long position = 0; in.hasRemaining(); ) {
+            long header = in.readSignedVarint();
+            position += header >> KIND_BITS;
+            int bodyOffset = in.getOffset();
+            decodeRecord(getKind(header), position, in, IGNORING_HANDLER);
+            if (part.getByteCount() + MAX_RECORD_BYTES > maxBytes) {
+                consumer.accept(part.out);
+                part.clear();
+            }
+            part.writeHeader(getKind(header), position)
+                    .writeBytes(in.getArray(), bodyOffset, in.getOffset() - bodyOffset);
+        }
+        consumer.accept(part.out);
+    }
+
     public void clear() {
         out.clear();
         lastPosition = 0;
@@ -146,22 +207,30 @@ public final class ResultStream {
         while (in.hasRemaining()) {
             long header = in.readSignedVarint();
             position += header >> KIND_BITS;
-            int kind = (int) header & ((1 << KIND_BITS) - 1);
-            if (kind == COMMITTED) {
-                handler.onOutcome(position, Outcome.COMMITTED, 0, 0);
-            } else if (kind == PASSED) {
-                handler.onPassed(position, in.readByte(), in.readVarint());
-            } else if (kind == READS) {
-                int ledger = in.readVarintAsInt();
-                int length = in.readCount();
-                handler.onReads(position, ledger, in.getArray(), in.skip(length), length);
-            } else {
-                decodeRecord(kind, position, in, handler);
-            }
+            decodeRecord(getKind(header), position, in, handler);
         }
     }
 
+    private static int getKind(long header) {
+        return (int) header & ((1 << KIND_BITS) - 1);
+    }
+
+    /** Handles the frequent kinds itself, and stays small enough to be inlined. */
     private static void decodeRecord(int kind, long position, ByteReader in, Handler handler) {
+        if (kind == COMMITTED) {
+            handler.onOutcome(position, Outcome.COMMITTED, 0, 0);
+        } else if (kind == PASSED) {
+            handler.onPassed(position, in.readByte(), in.readVarint());
+        } else if (kind == READS) {
+            int ledger = in.readVarintAsInt();
+            int length = in.readCount();
+            handler.onReads(position, ledger, in.getArray(), in.skip(length), length);
+        } else {
+            decodeOtherRecord(kind, position, in, handler);
+        }
+    }
+
+    private static void decodeOtherRecord(int kind, long position, ByteReader in, Handler handler) {
         switch (kind) {
             case OUTCOME -> {
                 int outcome = in.readVarintAsInt();
@@ -178,6 +247,10 @@ public final class ResultStream {
                 long maximum = code == 0 ? Long.MAX_VALUE : Long.MAX_VALUE - in.readVarint();
                 handler.onChainLink(position, account, delta, amount, rank, code, minimum, maximum);
             }
+            case COMMITTED_RANGE ->
+                handler.onCommittedRange(in.readVarintAsInt(), position - in.readVarint(), position);
+            case MERGED -> handler.onMerged(position, (int) in.readVarint(), in.readVarint());
+            case REPEAT -> handler.onRepeat(position, position - in.readVarint(), in.readVarint());
             case CHAIN_END -> handler.onChainEnd(in.readVarint());
             case PLACEMENT -> {
                 long sequenceNumber = in.readVarint();
