@@ -8,11 +8,11 @@ import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
-import com.hexmoor.server.sequencer.Token;
-import com.hexmoor.server.sequencer.TokenTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -2,7 +2,7 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.sequencer.Token;
+import com.hexmoor.server.auth.Token;
 import java.util.function.Consumer;
 
 /** An admitted request. Only its first reply counts, so the work behind it may race with its timeout. */

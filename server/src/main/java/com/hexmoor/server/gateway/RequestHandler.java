@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.auth.AccessPolicy;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Locale;
 

@@ -9,9 +9,10 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.auth.AccessPolicy;
+import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
-import com.hexmoor.server.sequencer.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes, validates, authorizes and admits the operations of SUBMIT frames, and packs them into chunks in order. */

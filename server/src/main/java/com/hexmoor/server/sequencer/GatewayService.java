@@ -3,6 +3,8 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.auth.TokenCommand;
+import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.ChunkCopy;
 import com.hexmoor.server.raft.Raft;

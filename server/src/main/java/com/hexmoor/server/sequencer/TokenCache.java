@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.runtime.Link;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.auth;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -18,7 +18,7 @@ public final class TokenTable {
     public static final long ADMIN_PRINCIPAL = 1;
     public static final long UNKNOWN_PRINCIPAL = -1;
 
-    static final TokenTable EMPTY = new TokenTable(List.of());
+    public static final TokenTable EMPTY = new TokenTable(List.of());
 
     private final List<Token> tokens;
     private final List<String> principalNames = new ArrayList<>(List.of("system", "admin"));
@@ -65,12 +65,11 @@ public final class TokenTable {
     }
 
     /** Returns the number of creations and revocations that the table reflects. */
-    long getVersion() {
+    public long getVersion() {
         return version;
     }
 
-    @Nullable
-    Token findByHash(String hash) {
+    public @Nullable Token findByHash(String hash) {
         return tokensByHash.get(hash);
     }
 
@@ -106,12 +105,12 @@ public final class TokenTable {
         return new TokenTable(changed);
     }
 
-    void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         out.writeVarint(tokens.size());
         tokens.forEach(token -> token.encode(out));
     }
 
-    static TokenTable decode(ByteReader in) {
+    public static TokenTable decode(ByteReader in) {
         var tokens = new ArrayList<Token>();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             tokens.add(Token.decode(in));

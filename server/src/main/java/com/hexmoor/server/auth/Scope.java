@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.auth;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -32,11 +32,11 @@ public record Scope(List<ScopeRange> ranges) {
         return isUnrestricted() || ranges.stream().anyMatch(range -> range.ledger() == ledger);
     }
 
-    void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         ScopeRange.encodeList(ranges, out);
     }
 
-    static Scope decode(ByteReader in) {
+    public static Scope decode(ByteReader in) {
         return new Scope(ScopeRange.decodeList(in));
     }
 }

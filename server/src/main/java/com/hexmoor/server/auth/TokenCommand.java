@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.auth;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -6,7 +6,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the token table. Commands are idempotent, so a gateway resends them after a failover. */
-sealed interface TokenCommand {
+public sealed interface TokenCommand {
     TokenTable applyTo(TokenTable table);
 
     /** Returns the token that this command names in table. */

@@ -1,32 +1,31 @@
-package com.hexmoor.server.gateway;
+package com.hexmoor.server.auth;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.sequencer.Token;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a token's role and scope allow. Each check returns the refusal, or null. */
-final class AccessPolicy {
+public final class AccessPolicy {
     private final List<String> ledgerCodes;
 
-    AccessPolicy(List<String> ledgerCodes) {
+    public AccessPolicy(List<String> ledgerCodes) {
         this.ledgerCodes = ledgerCodes;
     }
 
     /** Checks a valid operation. */
-    Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
+    public Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
         TokenRole role = operation.type == Operation.TRANSFER ? TokenRole.TRANSFER : TokenRole.ADMIN;
         Reply.Failure refusal = checkRole(token, role);
         return refusal != null ? refusal : checkScope(token, operation);
     }
 
     /** Checks the accounts that operation debits, reads or administers. Any account may be credited. */
-    Reply.@Nullable Failure checkScope(Token token, Operation operation) {
+    public Reply.@Nullable Failure checkScope(Token token, Operation operation) {
         if (token.scope().isUnrestricted()) {
             return null;
         }
@@ -46,7 +45,7 @@ final class AccessPolicy {
     }
 
     /** Checks a request whose ledgers exist. Lookups and account pages are also filtered when they are answered. */
-    Reply.@Nullable Failure checkRequest(Token token, Request request) {
+    public Reply.@Nullable Failure checkRequest(Token token, Request request) {
         return switch (request) {
             case Request.ReadPosition _ -> null;
             case Request.ReadBalances read -> checkAccounts(token, read.accounts());

@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.auth;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -13,14 +13,14 @@ import com.hexmoor.protocol.frame.TokenRole;
  */
 public record Token(
         long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {
-    void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         out.writeVarint(id).writeString(hash).writeString(principal).writeVarint(principalNumber);
         out.writeByte(role.getWireValue());
         scope.encode(out);
         out.writeBoolean(revoked);
     }
 
-    static Token decode(ByteReader in) {
+    public static Token decode(ByteReader in) {
         return new Token(
                 in.readVarint(),
                 in.readString(),
