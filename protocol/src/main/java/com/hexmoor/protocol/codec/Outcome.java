@@ -20,11 +20,22 @@ public final class Outcome {
     /** An update tried to close an account whose balance is not zero. */
     public static final int BALANCE_NOT_ZERO = 11;
 
+    public static final int CODE_BITS = 4;
+    public static final int TOTAL_BITS = 14;
+
     private static final int LEG = 1 << 11;
     private static final int CONDITION = 1 << 12;
     private static final int DUPLICATE = 1 << 13;
 
+    /** What a history stores for an operation that equals an earlier one; see {@link #resolveRepeat}. No client sees it. */
+    public static final int REPEAT = DUPLICATE | UNDECIDED;
+
     private Outcome() {}
+
+    /** Returns a repeat's outcome. The ledger on which the original conflicted sees a conflict again, so all agree on that. */
+    public static int resolveRepeat(int originalOutcome) {
+        return originalOutcome == ID_CONFLICT ? ID_CONFLICT : markDuplicate(originalOutcome);
+    }
 
     public static int encodeLegFailure(int code, int legIndex) {
         return code | legIndex << 4 | LEG;
@@ -40,7 +51,7 @@ public final class Outcome {
     }
 
     public static int getCode(int outcome) {
-        return outcome & 0xF;
+        return outcome & ((1 << CODE_BITS) - 1);
     }
 
     /** Returns the failing leg's index, or -1. */

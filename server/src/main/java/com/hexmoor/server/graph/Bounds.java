@@ -6,7 +6,7 @@ package com.hexmoor.server.graph;
  * <p>Both are kept modulo 2^64. The true balance always fits in 64 bits, so the pair is a true interval whenever it
  * is narrower than 2^63 and does not span the wrap-around; otherwise it says nothing.
  */
-sealed class Bounds permits AccountQueue {
+public class Bounds {
     static final long WIDTH_UNIT = 1L << 40;
 
     private static final long MAX_WIDTH = (1L << 62) / WIDTH_UNIT;
@@ -17,24 +17,24 @@ sealed class Bounds permits AccountQueue {
     /** The undecided magnitudes in WIDTH_UNIT, each rounded up, so that this sum cannot wrap. */
     private long width;
 
-    void reset(long balance) {
+    public void reset(long balance) {
         low = balance;
         high = balance;
         width = 0;
     }
 
-    void copyFrom(Bounds other) {
+    public void copyFrom(Bounds other) {
         low = other.low;
         high = other.high;
         width = other.width;
     }
 
-    void addCommitted(long amount) {
+    public void addCommitted(long amount) {
         low += amount;
         high += amount;
     }
 
-    void addUndecided(long amount) {
+    public void addUndecided(long amount) {
         long debit = amount & amount >> 63;
         low += debit;
         high += amount - debit;
@@ -48,7 +48,7 @@ sealed class Bounds permits AccountQueue {
         width += count;
     }
 
-    void decide(long amount, boolean committed) {
+    public void decide(long amount, boolean committed) {
         long debit = amount & amount >> 63;
         long applied = committed ? amount : 0;
         low += applied - debit;
@@ -56,7 +56,7 @@ sealed class Bounds permits AccountQueue {
         width -= getWidth(amount);
     }
 
-    long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
+    public long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
         if (width == 0 || (!exactOnly && width < MAX_WIDTH && low <= high)) {
             return LegRead.evaluate(low, high, minimum, maximum, code);
         }

@@ -1,22 +1,17 @@
 package com.hexmoor.server.graph;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** An undecided operation: which reads it lacks, and the first failure among those that it has. */
-public final class Decision {
-    public static final int NO_FAILURE = Integer.MAX_VALUE;
+/** A replica's undecided operation: its reads, its participants and its entries. */
+public final class Decision extends ReadSet {
 
     /** The result of {@link #packParticipants} for too many or too high ledgers. */
     public static final long NOT_PACKED = -1;
-
-    private static final int CODE_BITS = 4;
 
     private static final int PACKED_LEDGER_BITS = 12;
     private static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
@@ -38,17 +33,11 @@ public final class Decision {
     /** On a replica: the next repeat that waits for the same outcome. */
     public @Nullable Decision nextDuplicate;
 
-    // The ranks that have no read yet, as a bit set.
-    long pendingLow;
-    long pendingHigh;
-
     // The ranks that this node's own state was read for, and the first failure among them.
     long ownLow;
     long ownHigh;
     int ownFailure;
 
-    int failure;
-    int shape;
     short knownOutcome;
     boolean ready;
 
@@ -71,51 +60,6 @@ public final class Decision {
 
     Decision(int id) {
         this.id = id;
-    }
-
-    /** Orders the failure of the check at rank among an operation's failures: the smallest value counts. */
-    public static int encodeFailure(int rank, long read) {
-        return LegRead.isFailure(read) ? rank << CODE_BITS | LegRead.getCode(read) : NO_FAILURE;
-    }
-
-    /** Returns the outcome of an operation whose first failure is failure. */
-    public static int toOutcome(int failure) {
-        if (failure == NO_FAILURE) {
-            return Outcome.COMMITTED;
-        }
-        int rank = failure >> CODE_BITS;
-        int code = failure & ((1 << CODE_BITS) - 1);
-        if (rank < Rank.FIRST_LEG || rank >= Rank.ACCOUNT) {
-            return code;
-        }
-        return rank < Rank.FIRST_CONDITION
-                ? Outcome.encodeLegFailure(code, rank - Rank.FIRST_LEG)
-                : Outcome.encodeConditionFailure(code, rank - Rank.FIRST_CONDITION);
-    }
-
-    /**
-     * The decision function of every replica and relay. Returns the outcome of serial execution, or UNDECIDED while a
-     * missing read could change it.
-     */
-    public int decide() {
-        int failedRank = getFailedRank();
-        int firstPendingRank = pendingLow != 0
-                ? Long.numberOfTrailingZeros(pendingLow)
-                : pendingHigh != 0 ? Long.SIZE + Long.numberOfTrailingZeros(pendingHigh) : Integer.MAX_VALUE;
-        // All id checks fail with one code, so none waits for another.
-        return failedRank < Rank.EXPIRY || failedRank < firstPendingRank ? toOutcome(failure) : Outcome.UNDECIDED;
-    }
-
-    /** Stops waiting for the checks that an operation of this shape lacks; see {@link OperationCodec#getShape}. */
-    public void setShape(int shape) {
-        this.shape = shape;
-        int legCount = OperationCodec.getLegCount(shape);
-        long legs = legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
-        long conditions = (1L << OperationCodec.getConditionCount(shape)) - 1;
-        pendingLow &= ((1L << OperationCodec.getParticipantCount(shape)) - 1) | legs << Rank.FIRST_LEG;
-        pendingHigh &= legs >>> (Long.SIZE - Rank.FIRST_LEG)
-                | conditions << (Rank.FIRST_CONDITION - Long.SIZE)
-                | (legCount == 0 ? 1L << (Rank.ACCOUNT - Long.SIZE) : 0);
     }
 
     /** Returns the first count ledgers in one long, or NOT_PACKED. */
@@ -181,10 +125,10 @@ public final class Decision {
         if (shape != 0) {
             writeRead(out, Rank.SHAPE, shape);
         }
-        int failedRank = ownFailure >> CODE_BITS;
+        int failedRank = ownFailure >> Outcome.CODE_BITS;
         for (int rank = 0; rank <= Math.min(failedRank, Rank.ACCOUNT); rank++) {
             if (rank == failedRank) {
-                writeRead(out, rank, LegRead.encodeFailure(ownFailure & ((1 << CODE_BITS) - 1)));
+                writeRead(out, rank, LegRead.encodeFailure(Outcome.getCode(ownFailure)));
             } else if (hasOwnRead(rank)) {
                 writeRead(out, rank, LegRead.PASSED);
             }
@@ -232,10 +176,6 @@ public final class Decision {
         return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0;
     }
 
-    int getFailedRank() {
-        return failure >> CODE_BITS;
-    }
-
     void addOwnRead(int rank, long read) {
         if (rank < Long.SIZE) {
             ownLow |= 1L << rank;
@@ -248,32 +188,10 @@ public final class Decision {
         addRead(rank, read);
     }
 
-    void addRead(int rank, long read) {
-        if (rank == Rank.SHAPE) {
-            setShape((int) read);
-            return;
-        }
-        if (rank < Long.SIZE) {
-            pendingLow &= ~(1L << rank);
-        } else {
-            pendingHigh &= ~(1L << (rank - Long.SIZE));
-        }
-        if (read < 0) {
-            failure = Math.min(failure, encodeFailure(rank, read));
-        }
-    }
-
-    void addReads(ByteReader reads) {
-        while (reads.hasRemaining()) {
-            addRead(reads.readByte(), reads.readSignedVarint());
-        }
-    }
-
     void reset(long newPosition) {
         position = newPosition;
         participantCount = 0;
         participants = null;
-        shape = 0;
         hasLoggedChecks = false;
         ownLow = 0;
         ownHigh = 0;
@@ -281,9 +199,7 @@ public final class Decision {
         originalPosition = 0;
         originalTimeMillis = 0;
         nextDuplicate = null;
-        pendingLow = -1;
-        pendingHigh = -1;
-        failure = NO_FAILURE;
+        clearReads();
         knownOutcome = Outcome.UNDECIDED;
     }
 

@@ -1,5 +1,7 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.protocol.codec.Outcome;
+
 /**
  * What one check read, packed into a long: the margin by which the account's balance clears the check (for a debit,
  * the available funds less the amount), above the code that a negative margin means. Where earlier operations are
@@ -12,7 +14,7 @@ public final class LegRead {
     /** The read of a check that passes and has no minimum, such as a credit or an unclaimed id. */
     public static final long PASSED = 0;
 
-    private static final int CODE_BITS = 4;
+    private static final int CODE_BITS = Outcome.CODE_BITS;
 
     /** Margins saturate at this many bits, so that a read takes at most 4 bytes as a varint. */
     private static final int MARGIN_BITS = 23;
@@ -29,7 +31,7 @@ public final class LegRead {
     }
 
     public static int getCode(long read) {
-        return (int) read & ((1 << CODE_BITS) - 1);
+        return Outcome.getCode((int) read);
     }
 
     /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */

@@ -1,0 +1,110 @@
+package com.hexmoor.server.graph;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+
+/** Which reads an undecided operation lacks, and the first failure among those that it has. */
+public class ReadSet {
+    public static final int NO_FAILURE = Integer.MAX_VALUE;
+
+    // The ranks that have no read yet, as a bit set.
+    long pendingLow = -1;
+    long pendingHigh = -1;
+    int failure = NO_FAILURE;
+    int shape;
+
+    /** Orders the failure of the check at rank among an operation's failures: the smallest value counts. */
+    public static int encodeFailure(int rank, long read) {
+        return LegRead.isFailure(read) ? rank << Outcome.CODE_BITS | LegRead.getCode(read) : NO_FAILURE;
+    }
+
+    /** Returns the outcome of an operation whose first failure is failure. */
+    public static int toOutcome(int failure) {
+        if (failure == NO_FAILURE) {
+            return Outcome.COMMITTED;
+        }
+        int rank = failure >> Outcome.CODE_BITS;
+        int code = Outcome.getCode(failure);
+        if (rank < Rank.FIRST_LEG || rank >= Rank.ACCOUNT) {
+            return code;
+        }
+        return rank < Rank.FIRST_CONDITION
+                ? Outcome.encodeLegFailure(code, rank - Rank.FIRST_LEG)
+                : Outcome.encodeConditionFailure(code, rank - Rank.FIRST_CONDITION);
+    }
+
+    /**
+     * The decision function of every replica and relay. Returns the outcome of serial execution, or UNDECIDED while a
+     * missing read could change it.
+     */
+    public int decide() {
+        int failedRank = getFailedRank();
+        int firstPendingRank = pendingLow != 0
+                ? Long.numberOfTrailingZeros(pendingLow)
+                : pendingHigh != 0 ? Long.SIZE + Long.numberOfTrailingZeros(pendingHigh) : Integer.MAX_VALUE;
+        // All id checks fail with one code, so none waits for another.
+        return failedRank < Rank.EXPIRY || failedRank < firstPendingRank ? toOutcome(failure) : Outcome.UNDECIDED;
+    }
+
+    /** Stops waiting for the checks that an operation of this shape lacks; see {@link OperationCodec#getShape}. */
+    public void setShape(int shape) {
+        this.shape = shape;
+        int legCount = OperationCodec.getLegCount(shape);
+        long legs = legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
+        long conditions = (1L << OperationCodec.getConditionCount(shape)) - 1;
+        pendingLow &= ((1L << OperationCodec.getParticipantCount(shape)) - 1) | legs << Rank.FIRST_LEG;
+        pendingHigh &= legs >>> (Long.SIZE - Rank.FIRST_LEG)
+                | conditions << (Rank.FIRST_CONDITION - Long.SIZE)
+                | (legCount == 0 ? 1L << (Rank.ACCOUNT - Long.SIZE) : 0);
+    }
+
+    public int getFailedRank() {
+        return failure >> Outcome.CODE_BITS;
+    }
+
+    public void addRead(int rank, long read) {
+        if (rank == Rank.SHAPE) {
+            setShape((int) read);
+            return;
+        }
+        if (rank < Long.SIZE) {
+            pendingLow &= ~(1L << rank);
+        } else {
+            pendingHigh &= ~(1L << (rank - Long.SIZE));
+        }
+        if (read < 0) {
+            failure = Math.min(failure, encodeFailure(rank, read));
+        }
+    }
+
+    public void addReads(ByteReader reads) {
+        while (reads.hasRemaining()) {
+            addRead(reads.readByte(), reads.readSignedVarint());
+        }
+    }
+
+    /** Adds a passing read for each rank in a bit set. */
+    public void addPassedRanks(long lowMask, long highMask) {
+        pendingLow &= ~lowMask;
+        pendingHigh &= ~highMask;
+    }
+
+    public boolean hasFailure() {
+        return failure != NO_FAILURE;
+    }
+
+    /** Returns 0 while the shape is unknown. */
+    public int getShape() {
+        return shape;
+    }
+
+    /** Waits for every rank again. */
+    public void clearReads() {
+        pendingLow = -1;
+        pendingHigh = -1;
+        failure = NO_FAILURE;
+        shape = 0;
+    }
+}
