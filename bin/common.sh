@@ -29,6 +29,15 @@ run_maven() {
     (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn -B -ntp "$@")
 }
 
+# Puts program $1 on PATH. If it is missing, installs conda-forge's package $2 in the user's cache directory.
+require_program() {
+    local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/hexmoor/$2
+    export PATH=$PATH:$prefix/bin
+    command -v "$1" >/dev/null && return
+    command -v micromamba >/dev/null || fail "the tests need $1 on PATH, or micromamba to install it"
+    micromamba create -y -q -p "$prefix" -c conda-forge "$2" >&2
+}
+
 # Compiles the testing module into target/$1, and sets `class_path` for it. $2 is Maven's scope: runtime or test.
 compile_testing_module() {
     local build=target/$1 scope=$2

@@ -125,8 +125,9 @@ public final class ClusterCommand {
                     leafRelayCount,
                     Integer.MAX_VALUE,
                     config.findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT - 1);
-            ClusterConfig updated = config.withSettings(
-                    config.settings().withOverrides(options.createSettings().values()));
+            ClusterConfig updated = config.withSettings(LocalCluster.addDefaultArchive(
+                    files,
+                    config.settings().withOverrides(options.createSettings().values())));
             if (!updated.equals(config)) {
                 ClusterValidator.validate(updated);
                 ClusterToml.write(files.getClusterFile(), updated);

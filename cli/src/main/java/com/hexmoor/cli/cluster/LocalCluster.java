@@ -45,9 +45,10 @@ public final class LocalCluster {
     }
 
     /** Writes the files of a new cluster on free ports, and starts nothing. */
-    public static LocalCluster create(Path directory, Topology topology, Settings settings) {
+    public static LocalCluster create(Path directory, Topology topology, Settings chosenSettings) {
         try {
             var files = new ClusterFiles(Files.createDirectories(directory).toRealPath());
+            Settings settings = addDefaultArchive(files, chosenSettings);
             ClusterConfig shape = topology.createCluster(new UUID(0, 0), "", settings);
             int port = PortAllocator.claimPorts(
                     shape.nodes().stream()
@@ -208,5 +209,18 @@ public final class LocalCluster {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    /** Unless settings has archive_url, creates archive/ in the cluster directory and adds its URL. */
+    static Settings addDefaultArchive(ClusterFiles files, Settings settings) {
+        if (settings.values().containsKey("archive_url")) {
+            return settings;
+        }
+        try {
+            Files.createDirectories(files.directory().resolve("archive"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return settings.withOverrides(Map.of("archive_url", "file:archive"));
     }
 }

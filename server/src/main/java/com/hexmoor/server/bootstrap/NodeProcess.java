@@ -20,6 +20,7 @@ import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.ThreadedBackgroundQueue;
 import com.hexmoor.server.process.ThreadedWorkerPool;
+import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.process.metrics.MetricRegistry;
 import com.hexmoor.server.process.metrics.ProcessMetrics;
@@ -29,6 +30,7 @@ import com.hexmoor.server.process.net.LinkPurpose;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.process.tls.TlsContexts;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -63,6 +65,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final EventLog log;
     private final Consumer<Throwable> onFatalError;
     private final DataDirectory disk;
+    private final @Nullable Archive archive;
     private final WorkerPool workers;
     private final int ioThreadCount;
     private final Transport transport;
@@ -97,6 +100,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                         "io_threads",
                         hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
         disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
+        archive = Archives.openConfigured(cluster, files.directory());
         transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
         loop = transport.getLoop();
     }
@@ -240,6 +244,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public Disk getDisk() {
         return disk;
+    }
+
+    @Override
+    public @Nullable Archive getArchive() {
+        return archive;
     }
 
     @Override

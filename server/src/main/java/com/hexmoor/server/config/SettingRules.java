@@ -27,6 +27,9 @@ final class SettingRules {
         // ClusterValidator compares the ids with the cluster's sequencers.
         RULES.put("trusted_sequencers", new Rule("a list of node ids", _ -> true));
 
+        // ArchiveUrl throws a message of its own, which does not repeat a credential.
+        RULES.put("archive_url", new Rule(ArchiveUrl.SYNTAX, url -> url.isEmpty() || ArchiveUrl.parse(url) != null));
+
         addRange("heap_mebibytes", 16, MAX_INT);
         addRange("workers", 1, 8);
         addRange("io_threads", 0, 64);

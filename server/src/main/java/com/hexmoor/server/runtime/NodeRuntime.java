@@ -4,6 +4,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A node's only access to the outside, so that production and the simulator run the same logic. */
 public interface NodeRuntime {
@@ -28,6 +29,11 @@ public interface NodeRuntime {
     }
 
     Disk getDisk();
+
+    /** Returns the cluster's archive, or null if archive_url is not set. */
+    default @Nullable Archive getArchive() {
+        return null;
+    }
 
     /** Creates a queue of tasks that run off the node thread, one at a time and in order. */
     BackgroundQueue createBackgroundQueue(String name);

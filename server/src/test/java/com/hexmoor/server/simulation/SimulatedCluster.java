@@ -13,6 +13,7 @@ public final class SimulatedCluster {
     private final ClusterConfig config;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
+    private final SimulatedArchive archive;
     private final List<SimulatedMachine> machines;
     private final List<LogEvent> logEvents = new ArrayList<>();
     private Consumer<LogEvent> logListener = _ -> {};
@@ -21,6 +22,7 @@ public final class SimulatedCluster {
         this.config = config;
         scheduler = new Scheduler(seed);
         network = new SimulatedNetwork(this, scheduler, config.nodes().size());
+        archive = new SimulatedArchive(scheduler.getRandom());
         machines = config.nodes().stream()
                 .map(node -> new SimulatedMachine(this, node))
                 .toList();
@@ -36,6 +38,11 @@ public final class SimulatedCluster {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    /** Returns the archive that the nodes use if archive_url is set. */
+    public SimulatedArchive getArchive() {
+        return archive;
     }
 
     public SimulatedMachine getMachine(int nodeIndex) {

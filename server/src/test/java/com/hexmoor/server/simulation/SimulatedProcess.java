@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -93,6 +94,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     @Override
     public Disk getDisk() {
         return disk;
+    }
+
+    @Override
+    public @Nullable Archive getArchive() {
+        return getCluster().settings().getString("archive_url", "").isEmpty() ? null : cluster.getArchive();
     }
 
     @Override
@@ -264,6 +270,8 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     /** A task runs after a random delay, and its completion after another; both keep their order. */
     private final class DelayedQueue implements BackgroundQueue {
+        private final ArrayDeque<Runnable> dueSteps = new ArrayDeque<>();
+        private boolean isBlocked;
         private long lastTaskNanos;
         private long lastCompletionNanos;
 
@@ -273,8 +281,36 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
             lastTaskNanos = Math.max(lastTaskNanos, nowNanos + scheduler.drawDelay(machine.getTaskDelayNanos()));
             lastCompletionNanos =
                     Math.max(lastCompletionNanos, lastTaskNanos + scheduler.drawDelay(machine.getTaskDelayNanos() / 4));
-            scheduler.schedule(lastTaskNanos - nowNanos, () -> dispatch(task));
-            scheduler.schedule(lastCompletionNanos - nowNanos, () -> SimulatedProcess.this.execute(onCompleted));
+            scheduler.schedule(lastTaskNanos - nowNanos, () -> dispatch(() -> runStep(task)));
+            scheduler.schedule(
+                    lastCompletionNanos - nowNanos,
+                    () -> dispatch(() -> runStep(() -> {
+                        onCompleted.run();
+                        requestWork();
+                    })));
+        }
+
+        private void runStep(Runnable step) {
+            dueSteps.add(step);
+            runDueSteps();
+        }
+
+        /** A task's archive calls block the queue, its own completion included. */
+        private void runDueSteps() {
+            while (!isBlocked && !dueSteps.isEmpty()) {
+                long earlierCallNanos = cluster.getArchive().getTotalCallNanos();
+                dueSteps.removeFirst().run();
+                long blockedNanos = cluster.getArchive().getTotalCallNanos() - earlierCallNanos;
+                if (blockedNanos > 0) {
+                    isBlocked = true;
+                    scheduler.schedule(
+                            blockedNanos,
+                            () -> dispatch(() -> {
+                                isBlocked = false;
+                                runDueSteps();
+                            }));
+                }
+            }
         }
     }
 }

@@ -1,0 +1,39 @@
+package com.hexmoor.server.process.archive;
+
+import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.runtime.Archive;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens archives, without contacting them. Each cluster has the subdirectory named by its id, so two clusters with one
+ * URL never read or overwrite each other's objects.
+ */
+public final class Archives {
+    private Archives() {}
+
+    /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
+    public static @Nullable Archive openConfigured(ClusterConfig cluster, Path clusterDirectory) {
+        String url = cluster.settings().getString("archive_url", "");
+        return url.isEmpty() ? null : open(url, clusterDirectory, cluster.clusterId() + "/");
+    }
+
+    public static Archive openCluster(String url, UUID clusterId) {
+        return open(url, Path.of(""), clusterId + "/");
+    }
+
+    /** Returns the archive whose subdirectories are the clusters at url. */
+    public static Archive openRoot(String url) {
+        return open(url, Path.of(""), "");
+    }
+
+    private static Archive open(String url, Path baseDirectory, String subdirectory) {
+        return switch (ArchiveUrl.parse(url)) {
+            case ArchiveUrl.Directory directory ->
+                new DirectoryArchive(baseDirectory.resolve(directory.path()).toAbsolutePath(), subdirectory);
+            case ArchiveUrl.Bucket bucket -> new S3Archive(bucket, subdirectory);
+        };
+    }
+}

@@ -1,0 +1,172 @@
+package com.hexmoor.server.process.archive;
+
+import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.ArchiveException.Kind;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * An archive in an S3-compatible bucket. An object is one PUT, which the store checks against the client's checksum and
+ * shows whole or not at all, so no partial upload remains. The client retries transient failures.
+ */
+final class S3Archive implements Archive {
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 512 << 10;
+
+    private interface Call<T> {
+        T run(S3Client client) throws IOException;
+    }
+
+    private final ArchiveUrl.Bucket bucket;
+    private final String prefix;
+    private @Nullable S3Client sharedClient;
+
+    S3Archive(ArchiveUrl.Bucket bucket, String subdirectory) {
+        this.bucket = bucket;
+        prefix = bucket.prefix() + subdirectory;
+    }
+
+    @Override
+    public boolean create(String key, ArchiveContent content) {
+        return write(key, content, "*");
+    }
+
+    @Override
+    public void replace(String key, ArchiveContent content) {
+        write(key, content, null);
+    }
+
+    @Override
+    public void read(String key, long objectOffset, byte[] target, int offset, int length) {
+        // An empty range cannot be expressed, and a store answers an invalid one with the whole object.
+        if (length == 0 ? getSize(key) == ABSENT : !readRange(key, objectOffset, target, offset, length)) {
+            throw new ArchiveException(Kind.MISSING, key, null);
+        }
+    }
+
+    @Override
+    public byte[] readAll(String key) {
+        return runCall(
+                key,
+                client -> client.getObjectAsBytes(
+                                request -> request.bucket(bucket.name()).key(prefix + key))
+                        .asByteArrayUnsafe());
+    }
+
+    @Override
+    public long getSize(String key) {
+        return runCall(key, client -> {
+            try {
+                return client.headObject(
+                                request -> request.bucket(bucket.name()).key(prefix + key))
+                        .contentLength();
+            } catch (NoSuchKeyException _) {
+                // A reply to HEAD has no error code, so a missing bucket looks the same.
+                client.headBucket(request -> request.bucket(bucket.name()));
+                return ABSENT;
+            }
+        });
+    }
+
+    @Override
+    public List<String> list(String directory, String startAfter, int limit) {
+        String parent = directory.isEmpty() ? prefix : prefix + directory.replaceFirst("/?$", "/");
+        return runCall(
+                directory,
+                client -> client
+                        .listObjectsV2Paginator(request -> request.bucket(bucket.name())
+                                .prefix(parent)
+                                .delimiter("/")
+                                .startAfter(startAfter.isEmpty() ? null : parent + startAfter)
+                                .maxKeys(Math.clamp(limit, 1, 1000)))
+                        .stream()
+                        .flatMap(page -> Stream.concat(
+                                        page.contents().stream().map(S3Object::key),
+                                        page.commonPrefixes().stream().map(CommonPrefix::prefix))
+                                .sorted())
+                        .map(key -> key.substring(parent.length()))
+                        .filter(name -> name.compareTo(startAfter) > 0)
+                        .limit(limit)
+                        .toList());
+    }
+
+    @Override
+    public void delete(String key) {
+        runCall(
+                key,
+                client -> client.deleteObject(
+                        request -> request.bucket(bucket.name()).key(prefix + key)));
+    }
+
+    private boolean write(String key, ArchiveContent content, @Nullable String ifNoneMatch) {
+        // A socket's timeout covers only reads, and a store that stops reading would block the write forever.
+        Duration timeout = Duration.ofSeconds(30 + content.size() / MIN_UPLOAD_BYTES_PER_SECOND);
+        return runCall(key, client -> {
+            try {
+                client.putObject(
+                        request -> request.bucket(bucket.name())
+                                .key(prefix + key)
+                                .ifNoneMatch(ifNoneMatch)
+                                .overrideConfiguration(configuration -> configuration.apiCallTimeout(timeout)),
+                        RequestBody.fromContentProvider(
+                                content.streams()::get, content.size(), "application/octet-stream"));
+                return true;
+            } catch (S3Exception e) {
+                if (ifNoneMatch != null && e.statusCode() == PRECONDITION_FAILED) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    private boolean readRange(String key, long objectOffset, byte[] target, int offset, int length) {
+        String range = "bytes=" + objectOffset + "-" + (objectOffset + length - 1);
+        return runCall(key, client -> {
+            try (InputStream body = client.getObject(
+                    request -> request.bucket(bucket.name()).key(prefix + key).range(range))) {
+                // The HTTP client throws if the connection ends before the stated length.
+                return body.readNBytes(target, offset, length) == length;
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    private <T> T runCall(String key, Call<T> call) {
+        try {
+            return call.run(getClient());
+        } catch (NoSuchKeyException e) {
+            throw new ArchiveException(Kind.MISSING, key, e);
+        } catch (SdkException | IOException | UncheckedIOException e) {
+            throw new ArchiveException(Kind.UNAVAILABLE, key, e);
+        }
+    }
+
+    /** Loading the client is slow, so the first call pays for it instead of the node's start. */
+    private synchronized S3Client getClient() {
+        if (sharedClient == null) {
+            sharedClient = S3Clients.createClient(bucket);
+        }
+        return sharedClient;
+    }
+}

@@ -1,0 +1,50 @@
+package com.hexmoor.server.process.archive;
+
+import com.hexmoor.server.config.ArchiveUrl;
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Configures the S3 client from the archive's URL, the environment and the profile files, and from nothing else. */
+final class S3Clients {
+    private S3Clients() {}
+
+    static S3Client createClient(ArchiveUrl.Bucket bucket) {
+        boolean hasCustomEndpoint = bucket.endpoint() != null
+                || System.getenv("AWS_ENDPOINT_URL") != null
+                || System.getenv("AWS_ENDPOINT_URL_S3") != null;
+        return S3Client.builder()
+                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(Duration.ofSeconds(15)))
+                .credentialsProvider(AwsCredentialsProviderChain.of(
+                        SystemPropertyCredentialsProvider.create(),
+                        EnvironmentVariableCredentialsProvider.create(),
+                        // This supplier reloads the files, so rotated keys need no restart.
+                        ProfileCredentialsProvider.builder()
+                                .profileFile(ProfileFileSupplier.defaultSupplier())
+                                .build()))
+                .region(selectRegion(bucket))
+                .endpointOverride(bucket.endpoint())
+                // Other stores than Amazon's rarely have a DNS name for each bucket.
+                .forcePathStyle(hasCustomEndpoint)
+                .build();
+    }
+
+    private static Region selectRegion(ArchiveUrl.Bucket bucket) {
+        return bucket.region() != null
+                ? Region.of(bucket.region())
+                : new AwsRegionProviderChain(
+                                new SystemSettingsRegionProvider(),
+                                new AwsProfileRegionProvider(),
+                                () -> Region.US_EAST_1)
+                        .getRegion();
+    }
+}

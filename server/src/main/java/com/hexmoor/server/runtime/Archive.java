@@ -1,0 +1,42 @@
+package com.hexmoor.server.runtime;
+
+import java.util.List;
+
+/**
+ * The object store that all nodes of a cluster share. Keys are relative and use "/". An object appears whole or not at
+ * all, is durable when its write returns, and has at most {@link #MAX_OBJECT_BYTES}. The store may damage it later, so
+ * a reader checks the content.
+ *
+ * <p>Methods are thread-safe, may block for a minute or more, and throw {@link ArchiveException}. Call them only on a
+ * background queue that no fresh transfer waits for. A write that throws may still have taken effect.
+ */
+public interface Archive {
+    long MAX_OBJECT_BYTES = 5_000_000_000L;
+
+    /** The size of an object that does not exist. */
+    long ABSENT = -1;
+
+    /** Writes an object unless key exists, and returns whether it did. A retried write may find its own object. */
+    boolean create(String key, ArchiveContent content);
+
+    /** Writes an object in place of any that key has. */
+    void replace(String key, ArchiveContent content);
+
+    /** Reads exactly length bytes, and throws if the object is missing or ends before them. */
+    void read(String key, long objectOffset, byte[] target, int offset, int length);
+
+    /** Reads one version of a whole object, and throws if it is missing. */
+    byte[] readAll(String key);
+
+    /** Returns the object's size, or {@link #ABSENT}. */
+    long getSize(String key);
+
+    /**
+     * Returns the first limit names in directory ("" is the root) that sort after startAfter, in order. The name of a
+     * subdirectory ends in "/". The cost may grow with the size of the directory.
+     */
+    List<String> list(String directory, String startAfter, int limit);
+
+    /** Deletes key if it exists. */
+    void delete(String key);
+}

@@ -1,0 +1,146 @@
+package com.hexmoor.server.process.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.ArchiveException.Kind;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.simulation.S3Server;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One contract for the directory, a real S3 server and the simulated archive. */
+class ArchiveTest {
+    private static final UUID CLUSTER_ID = new UUID(0, 1);
+    private static final ArchiveContent ONE_BYTE = ArchiveContent.of(new byte[] {7});
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void setCredentials() {
+        System.setProperty("aws.accessKeyId", S3Server.ACCESS_KEY);
+        System.setProperty("aws.secretAccessKey", S3Server.SECRET_KEY);
+    }
+
+    @Test
+    void directoryKeepsTheContract() {
+        checkContract(Archives.openCluster("file:" + directory, CLUSTER_ID));
+        checkClustersAreSeparate("file:" + directory);
+        checkOutage(Archives.openCluster("file:" + directory.resolve("unmounted"), CLUSTER_ID));
+        assertThat(directory.resolve("unmounted")).doesNotExist();
+    }
+
+    @Test
+    void bucketKeepsTheContract() throws Exception {
+        Archive archive;
+        try (var server = new S3Server(directory)) {
+            String url = server.getArchiveUrl();
+            archive = Archives.openCluster(url, CLUSTER_ID);
+            checkContract(archive);
+            checkClustersAreSeparate(url);
+            checkOutage(Archives.openCluster(url.replace("//archive/", "//missing-bucket/"), CLUSTER_ID));
+
+            List<String> names =
+                    IntStream.range(0, 1010).mapToObj("%04d"::formatted).toList();
+            names.parallelStream().forEach(name -> archive.replace("pages/" + name, ONE_BYTE));
+            assertThat(archive.list("pages", "0002", 2000)).isEqualTo(names.subList(3, names.size()));
+        }
+        checkOutage(archive);
+    }
+
+    @Test
+    void simulatedArchiveKeepsTheContract() {
+        var archive = new SimulatedArchive(new Random(1));
+        checkContract(archive);
+        archive.setFailureProbability(1);
+        checkOutage(archive);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/archive",
+                "http://store",
+                "s3://key:secret@bucket",
+                "s3://bucket?key=secret",
+                "s3:///prefix",
+                "file://host/archive",
+                "s3://bucket?endpoint=http://key:secret@store"
+            })
+    void refusesInvalidUrlWithoutRepeatingIt(String url) {
+        assertThatThrownBy(() -> new Settings(Map.of("archive_url", url)))
+                .hasMessageContaining("s3://BUCKET")
+                .hasMessageNotContaining("secret");
+    }
+
+    private static void checkContract(Archive archive) {
+        byte[] bytes = new byte[300_001];
+        new Random(1).nextBytes(bytes);
+        DiskFile file = new ComponentHarness(1, Map.of()).getDisk().open("segment");
+        file.write(0, bytes, 0, bytes.length);
+        assertThat(archive.list("", "", 10)).isEmpty();
+        assertThat(archive.create("USD/history/1", ArchiveContent.of(file))).isTrue();
+        assertThat(archive.create("USD/history/1", ONE_BYTE)).isFalse();
+        assertThat(archive.create("USD/history/1", ArchiveContent.of(new byte[32 << 20])))
+                .isFalse();
+        assertThat(archive.readAll("USD/history/1")).isEqualTo(bytes);
+        assertThat(archive.getSize("USD/history/1")).isEqualTo(bytes.length);
+
+        byte[] target = new byte[100];
+        archive.read("USD/history/1", bytes.length - 100, target, 0, 100);
+        assertThat(target).isEqualTo(Arrays.copyOfRange(bytes, bytes.length - 100, bytes.length));
+        checkFailure(Kind.MISSING, () -> archive.read("USD/history/1", bytes.length - 99, target, 0, 100));
+        checkFailure(Kind.MISSING, () -> archive.read("USD/history/1", bytes.length, target, 0, 1));
+
+        archive.replace("USD/manifest", ArchiveContent.of(new byte[0]));
+        assertThat(archive.readAll("USD/manifest")).isEmpty();
+        archive.replace("USD/manifest", ONE_BYTE);
+        assertThat(archive.readAll("USD/manifest")).containsExactly(7);
+        assertThat(archive.list("", "", 10)).containsExactly("USD/");
+        assertThat(archive.list("USD", "", 10)).containsExactly("history/", "manifest");
+        assertThat(archive.list("USD", "", 1)).containsExactly("history/");
+        assertThat(archive.list("USD", "history/", 1)).containsExactly("manifest");
+
+        archive.delete("USD/manifest");
+        archive.delete("USD/manifest");
+        assertThat(archive.getSize("USD/manifest")).isEqualTo(Archive.ABSENT);
+        checkFailure(Kind.MISSING, () -> archive.readAll("USD/manifest"));
+        checkFailure(Kind.MISSING, () -> archive.read("USD/manifest", 0, target, 0, 0));
+    }
+
+    private static void checkClustersAreSeparate(String url) {
+        assertThat(Archives.openCluster(url, new UUID(0, 2)).list("", "", 10)).isEmpty();
+        assertThat(Archives.openRoot(url).list("", "", 10)).containsExactly(CLUSTER_ID + "/");
+    }
+
+    private static void checkOutage(Archive archive) {
+        checkFailure(Kind.UNAVAILABLE, () -> archive.getSize("key"));
+        checkFailure(Kind.UNAVAILABLE, () -> archive.readAll("key"));
+        checkFailure(Kind.UNAVAILABLE, () -> archive.list("", "", 1));
+        checkFailure(Kind.UNAVAILABLE, () -> archive.create("key", ONE_BYTE));
+    }
+
+    private static void checkFailure(Kind expected, Runnable call) {
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        ArchiveException.class,
+                        failure -> assertThat(failure.getKind()).isEqualTo(expected));
+    }
+}
