@@ -153,6 +153,10 @@ public final class Raft {
         return repair.isSettled();
     }
 
+    public boolean hasDamagedSegment() {
+        return !repair.findDamagedSegments().isEmpty();
+    }
+
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, int type, ByteReader message) {
         switch (type) {

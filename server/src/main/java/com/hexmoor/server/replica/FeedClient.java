@@ -24,10 +24,6 @@ final class FeedClient {
     private final List<RelayConnection> subscribers = new ArrayList<>();
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
-    private long repairRoundCount;
-
-    /** The executed position at the last restart of the publication. */
-    private long republishedPosition;
 
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
@@ -133,16 +129,14 @@ final class FeedClient {
 
     void publish(Replica replica) {
         LedgerEngine engine = replica.engine;
-        // Direct requests settle a contended queue only a few entries a round. A relay settles it in one, but it may
-        // have dropped these reads, or received their short form for operations that it no longer has.
-        restartsPublication |= replica.repair.getRepeatedRoundCount() != repairRoundCount && !subscribers.isEmpty();
-        repairRoundCount = replica.repair.getRepeatedRoundCount();
-        restartsPublication |= isStalledOutsideWindow(replica.repair.getStalledPosition());
+        for (RelayConnection relay : subscribers) {
+            restartsPublication |= replica.repair.needsRepublication(relay.windowStart);
+        }
         subscribers.removeIf(relay -> !relay.link.isOpen());
 
         if (restartsPublication) {
             engine.restartPublication();
-            republishedPosition = engine.getCursor().position();
+            replica.repair.onRepublished();
         }
         ResultStream results = engine.collectPublication(!subscribers.isEmpty());
         if (restartsPublication || !results.isEmpty()) {
@@ -160,15 +154,6 @@ final class FeedClient {
                 answers.drainTo(relay.addSection(FeedProtocol.BALANCES, ledger).writeVarint(answers.getByteCount()));
             }
         });
-    }
-
-    /**
-     * Returns whether an operation that needed a repair was published only in the short form, and a relay no longer has
-     * it. Siblings may repair each such operation in one round, but every one of them would stall its chain.
-     */
-    private boolean isStalledOutsideWindow(long stalledPosition) {
-        return stalledPosition > republishedPosition
-                && subscribers.stream().anyMatch(relay -> stalledPosition <= relay.windowStart);
     }
 
     private void unsubscribe() {

@@ -5,13 +5,11 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.query.QueryQueues;
-import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.replica.recovery.Fragments;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.DiskReserve;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.MessageType;
@@ -26,7 +24,8 @@ public final class LedgerNode implements Node {
     private static final long HOUSEKEEPING_INTERVAL_NANOS = 1_000_000_000;
 
     private final NodeRuntime runtime;
-    private final PeerLinks peers;
+    private final NodeServices services;
+    private final Fragments fragments = new Fragments();
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final @Nullable ReplicaHost[] hostsByLedger;
     private final List<NodeConfig> sequencers;
@@ -44,15 +43,14 @@ public final class LedgerNode implements Node {
 
     public LedgerNode(NodeRuntime runtime) {
         this.runtime = runtime;
-        peers = new PeerLinks(runtime);
+        services = NodeServices.create(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         diskReserveBytes = DiskReserve.getBytes(runtime);
         hostsByLedger = new ReplicaHost[runtime.getCluster().ledgers().size()];
-        BackgroundQueue cleanup = runtime.createBackgroundQueue("cleanup");
-        var queryQueues = new QueryQueues(runtime);
+
         NodeConfig self = runtime.getSelf();
         for (int ledger : self.ledgers()) {
-            var host = new ReplicaHost(runtime, ledger, peers, queryQueues, cleanup);
+            var host = new ReplicaHost(runtime, ledger, services);
             hosts.add(host);
             hostsByLedger[ledger] = host;
         }
@@ -77,26 +75,26 @@ public final class LedgerNode implements Node {
             }
             return;
         }
-        int ledger = message.readVarintAsInt();
-        ReplicaHost host = getHost(ledger);
-        host.run(replica -> {
-            switch (type) {
-                case MessageType.FETCH_OUTCOMES -> replica.repair.onFetchOutcomes(link, message);
-                case MessageType.OUTCOMES -> replica.repair.onOutcomes(message, nowNanos);
-                case MessageType.FETCH_HISTORY -> replica.onFetchHistory(link, message.readVarint());
-                case MessageType.HISTORY -> replica.catchUp.onHistory(link, message);
-                case MessageType.FETCH_POSITION -> host.onFetchPosition(link);
-                case MessageType.POSITION -> host.onPosition(link, message);
-                case MessageType.SLICE -> replica.catchUp.onSlice(link, message, nowNanos);
-                case MessageType.QUERY -> replica.queries.onQuery(link, message);
-                default -> throw new IllegalStateException("unexpected message type=" + type);
+        switch (type) {
+            case MessageType.FRAGMENT -> {
+                ByteReader whole = fragments.addFragment(link, message);
+                if (whole != null) {
+                    onMessage(link, whole);
+                }
             }
-        });
+            case MessageType.LOG_END -> {
+                long requestNanos = message.readVarint();
+                long endPosition = message.readVarint();
+                hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
+            }
+            default -> getHost(message.readVarintAsInt()).onMessage(link, type, message, nowNanos);
+        }
     }
 
     @Override
     public void onClosed(Link link) {
-        // doWork, which follows, finds the closed links.
+        // doWork, which follows, finds the other users of link.
+        fragments.onClosed(link);
     }
 
     @Override
@@ -114,6 +112,7 @@ public final class LedgerNode implements Node {
             boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
             deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskLow, diskFull));
         }
+        deadline = Math.min(deadline, services.transfers().doWork(nowNanos));
         deadline = Math.min(deadline, addReports(runtime.getNanoTime()));
         relays.forEach(RelayConnection::flush);
         return Math.min(deadline, nextHousekeepingNanos);
@@ -206,7 +205,7 @@ public final class LedgerNode implements Node {
         lastReportNanos = nowNanos;
         reportedProgress = progress;
         for (ReplicaHost host : hosts) {
-            var report = host.getReplica().createReport(freeDiskBytes >= diskReserveBytes);
+            var report = host.createReport(freeDiskBytes >= diskReserveBytes);
             relays.forEach(relay -> report.encode(relay.addSection(FeedProtocol.REPORT, host.ledger)));
         }
         return nowNanos + idleIntervalNanos;
@@ -216,7 +215,16 @@ public final class LedgerNode implements Node {
         var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
         hosts.forEach(host ->
                 message.writeVarint(host.ledger).writeVarint(host.getReplica().getDurablePosition()));
-        sequencers.forEach(sequencer -> peers.getLink(sequencer.index()).send(message));
+        sendToSequencers(message);
+        if (!hosts.stream().allMatch(ReplicaHost::isDurable)) {
+            sendToSequencers(
+                    new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
+        }
+    }
+
+    private void sendToSequencers(ByteWriter message) {
+        sequencers.forEach(
+                sequencer -> services.peers().getLink(sequencer.index()).send(message));
     }
 
     private ReplicaHost getHost(int ledger) {

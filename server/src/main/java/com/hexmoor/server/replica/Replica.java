@@ -1,34 +1,30 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.LedgerPlacement;
-import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.state.Accounts;
-import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.input.InputRunner;
 import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.HistoryServer;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
+import com.hexmoor.server.replica.recovery.OutcomeServer;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryScrubber;
 import com.hexmoor.server.storage.ids.IdIndex;
-import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
 final class Replica implements ReplicaView {
@@ -39,24 +35,24 @@ final class Replica implements ReplicaView {
     final Inbox inbox = new Inbox();
     final CatchUp catchUp;
     final OutcomeRepair repair;
+    final OutcomeServer outcomeServer;
     final Checkpointer checkpointer;
     final HistoryScrubber scrubber;
     final ReplicaQueries queries;
 
-    private final NodeRuntime runtime;
     private final int ledger;
     private final CheckpointStore checkpoints;
     private final History history;
+    private final HistoryServer historyServer;
     private final InputRunner input;
 
-    private @Nullable ByteWriter spareReply;
     private long durablePosition;
     private boolean syncing;
     private long nextSyncNanos;
 
     /** Loads the last checkpoint; throws {@link CorruptDataException} if the files fail their checks. */
-    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, QueryQueues queryQueues) {
-        this.runtime = runtime;
+    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, NodeServices services) {
+
         this.ledger = ledger;
         long memoryBytes = (long) (runtime.getMemoryBytes() * estimateMemoryShare(runtime, ledger));
 
@@ -86,7 +82,7 @@ final class Replica implements ReplicaView {
             idIndex.close();
             throw exception;
         }
-        List<NodeConfig> siblings = findSiblings(runtime, ledger);
+
         input = new InputRunner(
                 runtime,
                 ledger,
@@ -97,17 +93,13 @@ final class Replica implements ReplicaView {
                 replayLocation,
                 memoryBytes,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(runtime, ledger, inbox, peers, siblings);
-        repair = new OutcomeRepair(runtime, ledger, engine, history, peers, siblings);
+        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memoryBytes);
+        historyServer = new HistoryServer(ledger, history, services.transfers());
+        repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
+        outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
         checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints);
         scrubber = new HistoryScrubber(runtime, history);
-        queries = new ReplicaQueries(runtime, this, queryQueues);
-    }
-
-    static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
-        return runtime.getCluster().findReplicas(ledger).stream()
-                .filter(node -> node.index() != runtime.getSelf().index())
-                .toList();
+        queries = new ReplicaQueries(runtime, this, services.queryQueues());
     }
 
     /** Returns whether the replica is still replaying its own history, and so takes no other input. */
@@ -117,6 +109,13 @@ final class Replica implements ReplicaView {
 
     long getDurablePosition() {
         return durablePosition;
+    }
+
+    /** Skips the wait for the next sync if that sync would make position durable. */
+    void expediteSync(long position) {
+        if (durablePosition < position && position <= getExecutedPosition()) {
+            nextSyncNanos = 0;
+        }
     }
 
     /** diskFull stops the input and the checkpoints, but not the answers. */
@@ -131,30 +130,20 @@ final class Replica implements ReplicaView {
         return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
     }
 
-    void onFetchHistory(Link link, long afterPosition) {
-        int replyBytes = CatchUp.getReplyBytes(runtime);
-        if (link.getQueuedBytes() > 8L * replyBytes + (1 << 20)) {
-            return;
-        }
+    void onFetchHistory(Link link, ByteReader request) {
         if (!isRecovering()) {
             engine.markCursor();
         }
-        ByteWriter reply = spareReply == null ? new ByteWriter() : spareReply.clear();
-        spareReply = null;
-        reply.writeByte(MessageType.HISTORY).writeVarint(ledger).writeVarint(afterPosition);
-        history.fetchAfter(afterPosition, replyBytes, reply, filled -> {
-            link.send(filled);
-            // Reuse keeps a sibling's catch-up from filling this heap with large garbage; its last reply is short.
-            spareReply = filled.getLength() >= replyBytes / 4 ? filled : null;
-        });
+        historyServer.onFetchHistory(link, request);
     }
 
-    ReplicaReport createReport(boolean hasDiskSpace) {
-        return input.createReport(hasDiskSpace && !isRecovering());
+    ReplicaReport createReport(boolean countsTowardMajority) {
+        return input.createReport(countsTowardMajority && !isRecovering());
     }
 
     void close() {
         queries.close();
+        historyServer.close();
         history.close();
         idIndex.close();
         checkpoints.close();

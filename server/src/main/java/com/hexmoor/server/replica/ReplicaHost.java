@@ -3,17 +3,17 @@ package com.hexmoor.server.replica;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
-import com.hexmoor.server.query.QueryQueues;
+import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
+import com.hexmoor.server.replica.recovery.HistoryPiece;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
-import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,29 +27,29 @@ final class ReplicaHost {
     final FeedClient feed;
 
     private final NodeRuntime runtime;
-    private final PeerLinks peers;
+    private final NodeServices services;
     private final GenerationCleanup cleanup;
-    private final QueryQueues queryQueues;
+
     private final String code;
     private final ReplicaDirectory directory;
     private Replica replica;
+    private DurabilityTarget durabilityTarget;
     private long rebuildCount;
 
     /** The position that the replica had reached when it was first fed; -1 until then. */
     private long caughtUpPosition = -1;
 
-    ReplicaHost(
-            NodeRuntime runtime, int ledger, PeerLinks peers, QueryQueues queryQueues, BackgroundQueue cleanupQueue) {
-        this.queryQueues = queryQueues;
+    ReplicaHost(NodeRuntime runtime, int ledger, NodeServices services) {
         this.runtime = runtime;
         this.ledger = ledger;
-        this.peers = peers;
+        this.services = services;
+        durabilityTarget = new DurabilityTarget(runtime);
         code = runtime.getCluster().ledgers().get(ledger);
         feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
         directory = new ReplicaDirectory(runtime.getDisk(), code);
-        cleanup = new GenerationCleanup(ledger, directory, peers, Replica.findSiblings(runtime, ledger), cleanupQueue);
+        cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         try {
-            replica = new Replica(runtime, ledger, directory, peers, queryQueues);
+            replica = new Replica(runtime, ledger, directory, services);
         } catch (CorruptDataException cause) {
             replica = startRebuild(cause);
         }
@@ -71,11 +71,11 @@ final class ReplicaHost {
 
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         try {
+            replica.expediteSync(durabilityTarget.getPosition());
             long deadline = replica.doWork(nowNanos, diskFull);
             feed.publish(replica);
             updateCaughtUpPosition();
-            cleanup.doWork(
-                    nowNanos, caughtUpPosition >= 0 && replica.getDurablePosition() >= caughtUpPosition, diskLow);
+            cleanup.doWork(nowNanos, isDurable(), diskLow);
             return Math.min(deadline, feed.maintainSubscription(replica, preferredRelay, nowNanos));
         } catch (CorruptDataException cause) {
             rebuild(cause);
@@ -83,7 +83,24 @@ final class ReplicaHost {
         }
     }
 
-    void onFetchPosition(Link link) {
+    /** Handles a message of type whose ledger has been read. */
+    void onMessage(Link link, int type, ByteReader message, long nowNanos) {
+        run(current -> {
+            switch (type) {
+                case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
+                case MessageType.OUTCOMES -> current.repair.onOutcomes(message, nowNanos);
+                case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
+                case MessageType.HISTORY -> current.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
+                case MessageType.FETCH_POSITION -> onFetchPosition(link);
+                case MessageType.POSITION -> onPosition(link, message);
+                case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
+                case MessageType.QUERY -> current.queries.onQuery(link, message);
+                default -> throw new IllegalStateException("unexpected message type=" + type);
+            }
+        });
+    }
+
+    private void onFetchPosition(Link link) {
         link.send(new ByteWriter()
                 .writeByte(MessageType.POSITION)
                 .writeVarint(ledger)
@@ -91,15 +108,31 @@ final class ReplicaHost {
                 .writeBoolean(isReady()));
     }
 
-    void onPosition(Link link, ByteReader message) {
+    private void onPosition(Link link, ByteReader message) {
         replica.catchUp.onPosition(link, message.readVarint());
         if (message.readBoolean()) {
             cleanup.onSiblingReady(link.getPeer());
         }
     }
 
+    void onLogEnd(int sequencer, long requestNanos, long endPosition) {
+        durabilityTarget.onLogEnd(sequencer, requestNanos, endPosition);
+    }
+
+    /** Returns whether the disk holds everything that an earlier run of this node may have reported durable. */
+    boolean isDurable() {
+        return replica.getDurablePosition() >= durabilityTarget.getPosition();
+    }
+
+    ReplicaReport createReport(boolean hasDiskSpace) {
+        return replica.createReport(hasDiskSpace && isDurable());
+    }
+
     boolean isReady() {
-        return feed.isFed() && caughtUpPosition >= 0 && replica.getExecutedPosition() >= caughtUpPosition;
+        return isDurable()
+                && feed.isFed()
+                && caughtUpPosition >= 0
+                && replica.getExecutedPosition() >= caughtUpPosition;
     }
 
     NodeStatus.Replica getStatus() {
@@ -115,6 +148,8 @@ final class ReplicaHost {
             problems.add(code + " is replaying its history, at position " + replica.getExecutedPosition());
         } else if (catchUpProblem != null) {
             problems.add(code + " cannot catch up: " + catchUpProblem);
+        } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
+            problems.add(code + " waits for two sequencers to report the end of the log");
         } else if (!isReady()) {
             problems.add(code + " is catching up, at position " + replica.getExecutedPosition());
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
@@ -140,6 +175,7 @@ final class ReplicaHost {
         replica.close();
         feed.reset();
         caughtUpPosition = -1;
+        durabilityTarget = new DurabilityTarget(runtime);
         replica = startRebuild(cause);
     }
 
@@ -147,7 +183,7 @@ final class ReplicaHost {
         runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
         rebuildCount++;
         directory.startGeneration();
-        return new Replica(runtime, ledger, directory, peers, queryQueues);
+        return new Replica(runtime, ledger, directory, services);
     }
 
     private void registerMetrics() {

@@ -17,7 +17,9 @@ import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencer role: orders the gateways' chunks through Raft, and serves the committed log to relays and replicas. */
@@ -37,6 +39,9 @@ public final class SequencerNode implements Node {
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
     private final long maxUnwrittenBytes;
+    /** The send time of each unanswered FETCH_LOG_END. */
+    private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
+
     private @Nullable Proposer proposer;
     private long nextTransferNanos;
     private boolean isStopping;
@@ -80,6 +85,7 @@ public final class SequencerNode implements Node {
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link.getPeer(), message);
+                case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
                 case MessageType.PING -> roundTrips.onPing(link, message);
                 case MessageType.PONG -> roundTrips.onPong(link, message);
@@ -95,6 +101,7 @@ public final class SequencerNode implements Node {
         }
         gateways.onClosed(link);
         batchFeed.onClosed(link);
+        logEndRequests.remove(link);
     }
 
     @Override
@@ -111,6 +118,7 @@ public final class SequencerNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
         gateways.sendOutput(nowNanos, !isLogBehindReplica());
         slices.startScans();
+        answerLogEndRequests();
         // The successor may need this node's vote, so it stays until that election has ended.
         if (onStopped != null && (nowNanos >= stopDeadlineNanos || (!raft.isLeader() && raft.isCurrent()))) {
             Runnable callback = onStopped;
@@ -133,6 +141,7 @@ public final class SequencerNode implements Node {
             problems.add("Admits nothing until it has committed in its term and a ledger replica has reported.");
         }
         boolean isReady = retention.hasRecovered()
+                && !raft.hasDamagedSegment()
                 && raft.isCurrent()
                 && (!raft.isLeader() || (raft.hasHealthyQuorum() && isLogVerified()));
         return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems);
@@ -148,6 +157,16 @@ public final class SequencerNode implements Node {
         this.onStopped = onStopped;
         stopDeadlineNanos = runtime.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS;
         raft.transferLeadership();
+    }
+
+    private void answerLogEndRequests() {
+        if (!logEndRequests.isEmpty() && raft.isTrusted()) {
+            logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
+                    .writeByte(MessageType.LOG_END)
+                    .writeVarint(sendNanos)
+                    .writeVarint(log.getLastPosition())));
+            logEndRequests.clear();
+        }
     }
 
     /** New operations must not take positions that the replicas have already executed in a lost log. */

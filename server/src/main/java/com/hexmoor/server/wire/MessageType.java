@@ -65,10 +65,10 @@ public final class MessageType {
     /** Reply to FETCH_OUTCOMES: its ledger of the reply and send time, then a {@link ResultStream}. */
     public static final int OUTCOMES = 64;
 
-    /** Replica to sibling: varint ledger, varint afterPosition. */
+    /** Replica to sibling: varint ledger, varint afterPosition, varint maxBytes. */
     public static final int FETCH_HISTORY = 65;
 
-    /** Reply to FETCH_HISTORY: varint ledger, varint afterPosition, then history records. */
+    /** A piece of the reply to FETCH_HISTORY: varint ledger, varint afterPosition, boolean isLast, history records. */
     public static final int HISTORY = 66;
 
     /** Replica to sibling: varint ledger. */
@@ -94,6 +94,15 @@ public final class MessageType {
 
     /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
     public static final int CHUNK_UNAVAILABLE = 83;
+
+    /** Ledger node to sequencers: varint send time. */
+    public static final int FETCH_LOG_END = 90;
+
+    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
+    public static final int LOG_END = 91;
+
+    /** Between ledger nodes: boolean whether it is the last, then the next bytes of another message. */
+    public static final int FRAGMENT = 92;
 
     private MessageType() {}
 }

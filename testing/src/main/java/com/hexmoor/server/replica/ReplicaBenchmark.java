@@ -9,10 +9,8 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
-import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
-import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.Slice;
@@ -61,12 +59,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations) {
         this.runtime = runtime;
         this.sliceOperations = sliceOperations;
-        replica = new Replica(
-                runtime,
-                0,
-                new ReplicaDirectory(runtime.getDisk(), "USD"),
-                new PeerLinks(runtime),
-                new QueryQueues(runtime));
+        replica = new Replica(runtime, 0, new ReplicaDirectory(runtime.getDisk(), "USD"), NodeServices.create(runtime));
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }
 

@@ -1,20 +1,27 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Alters durable data, within what the promises cover: of the sequencers, and of the ledger nodes, only one zone at a
- * time has damaged data. The damage moves to another zone only after a full recovery. Any standby may be damaged.
+ * time has damaged data. The damage may move to another zone as soon as each damaged node has
+ * reported ready, which is all that an operator sees. Any standby may be damaged.
  */
 final class DiskDamage {
+    private static final long READY_POLL_INTERVAL_NANOS = 2 * MILLISECOND;
+
     private final SimulationContext context;
     private final Supervisor supervisor;
     private final RandomChoices random;
@@ -22,7 +29,14 @@ final class DiskDamage {
     /** The roles with damage that a node may not have noticed, so that its status cannot prove a recovery. */
     private final Set<Role> latentlyDamagedRoles = EnumSet.noneOf(Role.class);
 
-    DiskDamage(SimulationContext context, Supervisor supervisor) {
+    /** The machines that have not reported ready since their disk was replaced. */
+    private final Set<SimulatedMachine> recoveringMachines = new LinkedHashSet<>();
+
+    private final Consumer<SimulatedMachine> onRecovered;
+
+    /** onRecovered runs at the first moment at which a machine with a replaced disk no longer counts as damaged. */
+    DiskDamage(SimulationContext context, Supervisor supervisor, Consumer<SimulatedMachine> onRecovered) {
+        this.onRecovered = onRecovered;
         this.context = context;
         this.supervisor = supervisor;
         random = context.getRandom();
@@ -44,6 +58,9 @@ final class DiskDamage {
             recordDamage(machine, "disk replaced");
             machine.losePower();
             machine.setDisk(disk);
+            if (recoveringMachines.add(machine)) {
+                pollUntilReady(machine);
+            }
         }
     }
 
@@ -99,21 +116,18 @@ final class DiskDamage {
 
     private boolean hasRecovered(Role role) {
         return !latentlyDamagedRoles.contains(role)
-                && context.findMachines(node -> node.role() == role && node.zone() == damagedZones.get(role)).stream()
-                        .allMatch(this::hasRecovered);
+                && recoveringMachines.stream()
+                        .noneMatch(machine -> machine.getConfig().role() == role);
     }
 
-    /** A replica has recovered once it has durably executed everything that any sequencer has committed. */
-    private boolean hasRecovered(SimulatedMachine machine) {
-        if (!machine.isActive() || !machine.getStatus().ready()) {
-            return false;
-        }
-        double durableSum = machine.getRunningProcess().sumMetric("hexmoor_replica_durable_position");
-        int replicaCount = machine.getConfig().ledgers().size();
-        return replicaCount == 0
-                || context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
-                        .allMatch(sequencer -> sequencer.isActive()
-                                && sequencer.getStatus().ready()
-                                && durableSum >= sequencer.getStatus().position() * replicaCount);
+    private void pollUntilReady(SimulatedMachine machine) {
+        context.getScheduler().schedule(READY_POLL_INTERVAL_NANOS, () -> {
+            if (machine.isActive() && machine.getStatus().ready()) {
+                recoveringMachines.remove(machine);
+                onRecovered.accept(machine);
+            } else {
+                pollUntilReady(machine);
+            }
+        });
     }
 }

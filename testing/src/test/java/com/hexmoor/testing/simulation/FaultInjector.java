@@ -72,7 +72,7 @@ final class FaultInjector {
         targetRoles = random.shuffleElements(WEIGHTED_ROLES)
                 .subList(0, (int) random.drawLogUniform(1, WEIGHTED_ROLES.size()));
         maxDurationMillis = random.drawLogUniform(100, 6000);
-        damage = new DiskDamage(context, supervisor);
+        damage = new DiskDamage(context, supervisor, this::replaceNextDisk);
     }
 
     /** Schedules faults at random times within durationNanos, most of them delayed until a trigger. */
@@ -163,6 +163,18 @@ final class FaultInjector {
                 }
                 damage.corruptFile(target, fault == Fault.BIT_FLIP);
             }
+        }
+    }
+
+    /** Cuts the power of a node that has just become ready, and empties the disk of another in its group. */
+    private void replaceNextDisk(SimulatedMachine recovered) {
+        NodeConfig config = recovered.getConfig();
+        List<SimulatedMachine> group = context.findMachines(node -> node.role() == config.role()
+                && node.zone() != config.zone()
+                && node.ledgers().equals(config.ledgers()));
+        if (!healed && !group.isEmpty() && random.drawChance(0.7)) {
+            restartMachine(recovered, recovered::losePower);
+            replaceDisk(random.pickElement(group), new SimulatedDisk(random.source()));
         }
     }
 

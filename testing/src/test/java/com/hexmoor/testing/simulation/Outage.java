@@ -32,7 +32,7 @@ final class Outage {
     private final String lostCode;
 
     Outage(SimulationContext context, Supervisor supervisor, Workload workload) {
-        damage = new DiskDamage(context, supervisor);
+        damage = new DiskDamage(context, supervisor, _ -> {});
         this.context = context;
         scenario = context.getScenario();
         this.workload = workload;

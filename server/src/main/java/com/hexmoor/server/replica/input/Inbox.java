@@ -68,18 +68,24 @@ public final class Inbox {
         if (afterPosition > cursor.position() || !records.hasRemaining()) {
             return false;
         }
-        var mark = new HistoryRecord();
-        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - History.getRecordBytes(0));
-        if (mark.position <= cursor.position()) {
+        LogCursor end = findEndCursor(records);
+        if (end.position() <= cursor.position()) {
             return false;
         }
-        cursor = mark.getCursor();
+        cursor = end;
         while (records.hasRemaining()) {
             int byteCount = HistoryRecord.measureThroughMark(
                     records.getArray(), records.getOffset(), Math.min(HISTORY_ITEM_BYTES, records.getRemaining()));
             add(new HistoryItem(records.getArray(), records.skip(byteCount), byteCount));
         }
         return true;
+    }
+
+    /** Returns the cursor of the mark that ends records. */
+    public static LogCursor findEndCursor(ByteReader records) {
+        var mark = new HistoryRecord();
+        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - History.getRecordBytes(0));
+        return mark.getCursor();
     }
 
     /** Queues results behind the slices that they may refer to. */

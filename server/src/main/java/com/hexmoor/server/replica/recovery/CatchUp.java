@@ -21,14 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
-    private static final int MAX_INBOX_BYTES = 8 << 20;
 
     private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
 
+    private final NodeRuntime runtime;
     private final int ledger;
     private final Inbox inbox;
     private final PeerLinks peers;
-    private final List<NodeConfig> siblings;
+    /** The size of a request, and of the inbox below which the next one is sent. */
+    private final int windowBytes;
+
     private final List<NodeConfig> sequencers;
 
     /** Null while the replica follows a relay. */
@@ -48,18 +50,22 @@ public final class CatchUp {
 
     private @Nullable String problem;
 
-    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, List<NodeConfig> siblings) {
+    /** memoryBytes is the replica's share of the heap. */
+    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, long memoryBytes) {
+        this.runtime = runtime;
         this.ledger = ledger;
         this.inbox = inbox;
         this.peers = peers;
-        this.siblings = siblings;
+        windowBytes = getWindowBytes(runtime, memoryBytes);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         // A sequencer serves one slice at a time, and every replica may need the log at once.
         sequencerIndex = runtime.getSelf().zone() % sequencers.size();
     }
 
-    public static int getReplyBytes(NodeRuntime runtime) {
-        return runtime.getCluster().settings().getInt("history_fetch_bytes", 4 << 20);
+    static int getWindowBytes(NodeRuntime runtime, long memoryBytes) {
+        return (int) Math.min(
+                runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20),
+                Math.max(4096, memoryBytes / 32));
     }
 
     /** Returns why the last attempts failed, if an operator should know. */
@@ -90,13 +96,13 @@ public final class CatchUp {
 
     private long advanceRequests(long nowNanos) {
         if (positions == null) {
-            positions = new SiblingPositions(ledger, peers, siblings, nowNanos + REPLY_TIMEOUT_NANOS);
+            positions = new SiblingPositions(runtime, ledger, peers, nowNanos + REPLY_TIMEOUT_NANOS);
         }
         long deadlineNanos = positions.pollSiblings(nowNanos);
         if (pending != null && (nowNanos >= pending.deadlineNanos || !pending.link.isOpen())) {
             abandonRequest(pending, positions, nowNanos);
         }
-        if (pending == null && inbox.getByteCount() < MAX_INBOX_BYTES) {
+        if (pending == null && inbox.getByteCount() < windowBytes) {
             pending = sendRequest(positions, nowNanos);
         }
         boolean hasFailed = pending != null && !pending.link.isOpen();
@@ -109,8 +115,8 @@ public final class CatchUp {
         }
     }
 
-    public void onHistory(Link link, ByteReader message) {
-        boolean advanced = inbox.addHistory(message.readVarint(), message);
+    public void onHistory(Link link, HistoryPiece piece, long nowNanos) {
+        boolean advanced = inbox.addHistory(piece.afterPosition(), piece.records());
         problem = advanced ? null : problem;
         if (positions != null) {
             // A reply after the timeout often means that this node is the busy one.
@@ -119,7 +125,9 @@ public final class CatchUp {
                 positions.setPosition(link.getPeer(), 0);
             }
         }
-        pending = isPending(link) ? null : pending;
+        if (isPending(link)) {
+            pending = piece.isLast() ? null : new Request(link, true, toActiveNanos(nowNanos) + REPLY_TIMEOUT_NANOS);
+        }
     }
 
     public void onSlice(Link link, ByteReader message, long nowNanos) {
@@ -156,7 +164,7 @@ public final class CatchUp {
         Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
         var message = new ByteWriter();
         if (sibling != null) {
-            message.writeByte(MessageType.FETCH_HISTORY).writeVarint(ledger).writeVarint(cursor.position());
+            message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
             cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
         } else {
@@ -173,7 +181,7 @@ public final class CatchUp {
             // A sibling whose disk hangs still reports its position. The exclusion outlasts a timeout of each other
             // sibling, so that the log gets a turn.
             known.setPosition(request.link.getPeer(), 0);
-            known.setExcludedUntil(request.link.getPeer(), nowNanos + siblings.size() * REPLY_TIMEOUT_NANOS);
+            known.setExcludedUntil(request.link.getPeer(), nowNanos + known.getSiblingCount() * REPLY_TIMEOUT_NANOS);
             pending = null;
         } else {
             completeSliceRequest(false, nowNanos);

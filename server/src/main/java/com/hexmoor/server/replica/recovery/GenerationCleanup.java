@@ -1,16 +1,15 @@
 package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.MessageType;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
- * Deletes the files that a rebuild has replaced, once the replica has caught up. If the disk cannot hold both, it deletes
+ * Deletes the files that a rebuild has replaced, once the new ones are durable. If the disk cannot hold both, it deletes
  * them as soon as two siblings are ready, because the files are then not the last copy of anything.
  */
 public final class GenerationCleanup {
@@ -20,7 +19,7 @@ public final class GenerationCleanup {
     private final int ledger;
     private final ReplicaDirectory directory;
     private final PeerLinks peers;
-    private final List<NodeConfig> siblings;
+    private final NodeRuntime runtime;
     private final BackgroundQueue queue;
 
     /** The node indexes of the siblings that have reported themselves ready since the last poll. */
@@ -29,11 +28,11 @@ public final class GenerationCleanup {
     private long nextPollNanos;
 
     public GenerationCleanup(
-            int ledger, ReplicaDirectory directory, PeerLinks peers, List<NodeConfig> siblings, BackgroundQueue queue) {
+            NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers, BackgroundQueue queue) {
         this.ledger = ledger;
         this.directory = directory;
         this.peers = peers;
-        this.siblings = siblings;
+        this.runtime = runtime;
         this.queue = queue;
     }
 
@@ -42,7 +41,7 @@ public final class GenerationCleanup {
     }
 
     /** The node's housekeeping calls this often enough, so it returns no deadline. */
-    public void doWork(long nowNanos, boolean isCaughtUp, boolean isDiskLow) {
+    public void doWork(long nowNanos, boolean isDurable, boolean isDiskLow) {
         if (!directory.hasEarlierGenerations()) {
             return;
         }
@@ -50,9 +49,10 @@ public final class GenerationCleanup {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
             readySiblings.clear();
             var request = new ByteWriter().writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
-            siblings.forEach(sibling -> peers.getLink(sibling.index()).send(request));
+            SiblingPositions.findSiblings(runtime, ledger)
+                    .forEach(sibling -> peers.getLink(sibling.index()).send(request));
         }
-        if (isCaughtUp || (isDiskLow && readySiblings.size() >= MIN_READY_SIBLINGS)) {
+        if (isDurable || (isDiskLow && readySiblings.size() >= MIN_READY_SIBLINGS)) {
             queue.execute(directory.takeDeletionTask(), () -> {});
         }
     }

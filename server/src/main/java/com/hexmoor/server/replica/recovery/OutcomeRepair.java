@@ -8,25 +8,39 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.MessageType;
-import com.hexmoor.server.wire.ResultStream;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The exchange of reads and outcomes directly between replicas. It finishes every operation whose reads a relay did
- * not deliver, after a restart or a lost link, so relays may forget anything.
+ * The state machine that finishes every operation whose reads a relay did not deliver, after a restart or a lost link,
+ * so relays may forget anything. Each round that leaves the oldest operation undecided advances its {@link Stage}, and
+ * a new oldest operation starts from the first.
  */
 public final class OutcomeRepair {
     /** How long an operation from a relay's feed waits for the relay before siblings, and then participants, are asked. */
     public static final long DELAY_NANOS = 300_000_000;
 
+    private enum Stage {
+        AWAITING_RELAY,
+        /** A sibling that is ahead has every outcome, so the many participants are asked only if that fails. */
+        ASKING_SIBLINGS,
+        /**
+         * Also publishes the reads again. Direct requests settle a contended queue only a few entries a round. A relay
+         * settles it in one, but may have dropped those reads.
+         */
+        ASKING_PARTICIPANTS,
+        /**
+         * A ledger seems to be down. A round asks only about the oldest operations, the recent ones and a rotating part
+         * of the others; see journal/stalled-ledgers.md.
+         */
+        ROTATING
+    }
+
     private static final long MIN_INTERVAL_NANOS = 10_000_000;
     private static final long MAX_INTERVAL_NANOS = 500_000_000;
-    private static final int MAX_LOOKUPS = 64;
-    private static final long MAX_QUEUED_BYTES = 4 << 20;
 
     // Slow replies show that this node or its peers are congested, which is also when most operations are overdue. More
     // rounds would then starve the feeds that finish them; see journal/admission-control.md.
@@ -35,8 +49,6 @@ public final class OutcomeRepair {
     /** A small round adds little load, so one slow peer does not delay it. */
     private static final long MAX_BACKOFF_NANOS_PER_OPERATION = 500_000;
 
-    // While a ledger is down, the same operations wait for minutes. A round then asks only about the oldest ones, the
-    // recent ones and a rotating part of the others; see journal/stalled-ledgers.md.
     private static final int OLDEST_COUNT = 128;
     private static final long RECENT_NANOS = 5_000_000_000L;
     /** Coprime to every count of replicas, so that the two rotations reach each replica for each operation. */
@@ -45,34 +57,26 @@ public final class OutcomeRepair {
     private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
-    private final History history;
     private final PeerLinks peers;
-    private final List<NodeConfig> siblings;
+
+    private Stage stage = Stage.AWAITING_RELAY;
     private long oldestPosition;
     private long oldestSinceNanos;
-    private long stalledPosition;
     private boolean repairedOldest;
     private long intervalNanos;
     private long nextRoundNanos;
     private long lastRoundNanos;
     private long backoffEndNanos;
-    private int roundCount;
-    private long repeatedRoundCount;
-    private int lookupCount;
+    private long roundCount;
+    private boolean isRepublicationDue;
+    /** The executed position at the last restart of the publication. */
+    private long republishedPosition;
 
-    public OutcomeRepair(
-            NodeRuntime runtime,
-            int ledger,
-            LedgerEngine engine,
-            History history,
-            PeerLinks peers,
-            List<NodeConfig> siblings) {
+    public OutcomeRepair(NodeRuntime runtime, int ledger, LedgerEngine engine, PeerLinks peers) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.engine = engine;
-        this.history = history;
         this.peers = peers;
-        this.siblings = siblings;
     }
 
     public long getRoundCount() {
@@ -80,46 +84,34 @@ public final class OutcomeRepair {
     }
 
     /**
-     * Returns the number of rounds that followed one which left the oldest operation undecided. A whole rotation of
-     * partial rounds counts as one.
+     * Returns whether a relay whose window starts after windowStart needs the reads of all undecided operations again.
+     * It also does once a round was needed for an operation that it no longer has and that was published only in the
+     * short form: siblings may repair each such operation in one round, but every one of them would stall its chain.
      */
-    public long getRepeatedRoundCount() {
-        return repeatedRoundCount;
+    public boolean needsRepublication(long windowStart) {
+        return isRepublicationDue
+                || (stage != Stage.AWAITING_RELAY
+                        && oldestPosition > republishedPosition
+                        && oldestPosition <= windowStart);
     }
 
-    /** Returns the position of the oldest undecided operation if a round has asked about it, and otherwise 0. */
-    public long getStalledPosition() {
-        return stalledPosition;
+    public void onRepublished() {
+        isRepublicationDue = false;
+        republishedPosition = engine.getCursor().position();
     }
 
     public long doWork(long nowNanos) {
         Decision oldest = engine.getOldestUndecided();
-        if (oldest == null || oldest.position != stalledPosition) {
-            stalledPosition = 0;
-        }
         if (oldest == null) {
+            stage = Stage.AWAITING_RELAY;
             return Long.MAX_VALUE;
         }
         if (oldest.position != oldestPosition) {
-            oldestPosition = oldest.position;
-            oldestSinceNanos = nowNanos;
-            // While the relay makes progress, however late, a second exchange would only add to the load.
-            boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
-            nextRoundNanos = Math.max(
-                    followsRelay ? nowNanos + DELAY_NANOS / 2 : oldest.repairNanos, lastRoundNanos + getMinInterval());
-            intervalNanos = 0;
+            awaitRelay(oldest, nowNanos);
         }
         repairedOldest = false;
         if (nowNanos >= getDueNanos(oldest)) {
-            lastRoundNanos = nowNanos;
-            stalledPosition = oldest.position;
-            // A sibling that is ahead has every outcome, so the many participants are asked only if that failed.
-            boolean isRepeated = intervalNanos != 0;
-            intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
-            nextRoundNanos = nowNanos + intervalNanos;
-            boolean isPartial = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
-            requestOutcomes(oldest, isRepeated, isPartial, nowNanos);
-            repeatedRoundCount += isRepeated && (!isPartial || roundCount % ROTATION_ROUNDS == 0) ? 1 : 0;
+            startRound(oldest, nowNanos);
         }
         return getDueNanos(oldest);
     }
@@ -135,35 +127,37 @@ public final class OutcomeRepair {
                 Math.max(backoffEndNanos, nowNanos + Math.min(BACKOFF_LATENCY_FACTOR * latencyNanos, maxBackoffNanos));
     }
 
-    /** Answers with each operation's outcome, or else with this replica's reads. */
-    public void onFetchOutcomes(Link link, ByteReader positions) {
-        if (lookupCount == MAX_LOOKUPS || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
-            return;
-        }
-        long replyLedger = positions.readVarint();
-        long sendNanos = positions.readVarint();
-        var results = new ResultStream();
-        var ownReads = new ByteWriter();
-        var decidedPositions = new LongArrayList();
-        for (long position = 0; positions.hasRemaining(); ) {
-            position += positions.readVarint();
-            Decision decision = engine.findUndecided(position);
-            if (decision != null) {
-                decision.writeOwnReads(ownReads.clear());
-                results.addReads(position, ledger, ownReads.getArray(), 0, ownReads.getLength());
-            } else if (position <= engine.getCursor().position()) {
-                decidedPositions.addLong(position);
-            }
-        }
-        lookupCount++;
-        history.findOutcomes(decidedPositions.toLongArray(), results, () -> {
-            lookupCount--;
-            if (!results.isEmpty()) {
-                var reply = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
-                results.drainTo(reply.writeVarint(sendNanos));
-                link.send(reply);
-            }
-        });
+    /** Returns two of replicas, in rotation, so that one failed replica costs no round. */
+    static <T> List<T> chooseReplicas(List<T> replicas, long round) {
+        return IntStream.range(0, Math.min(2, replicas.size()))
+                .mapToObj(offset -> replicas.get(Math.floorMod(2 * round + offset, replicas.size())))
+                .toList();
+    }
+
+    private void awaitRelay(Decision oldest, long nowNanos) {
+        stage = Stage.AWAITING_RELAY;
+        oldestPosition = oldest.position;
+        oldestSinceNanos = nowNanos;
+        intervalNanos = 0;
+        // While the relay makes progress, however late, a second exchange would only add to the load.
+        boolean followsRelay = oldest.repairNanos > 0 && !repairedOldest;
+        nextRoundNanos = Math.max(
+                followsRelay ? nowNanos + DELAY_NANOS / 2 : oldest.repairNanos, lastRoundNanos + getMinInterval());
+    }
+
+    private void startRound(Decision oldest, long nowNanos) {
+        boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getUndecidedCount() > OLDEST_COUNT;
+        stage = switch (stage) {
+            case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
+            case ASKING_SIBLINGS, ASKING_PARTICIPANTS, ROTATING ->
+                isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
+        };
+        lastRoundNanos = nowNanos;
+        intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
+        nextRoundNanos = nowNanos + intervalNanos;
+        requestOutcomes(oldest, nowNanos);
+        isRepublicationDue |=
+                stage == Stage.ASKING_PARTICIPANTS || (stage == Stage.ROTATING && roundCount % ROTATION_ROUNDS == 0);
     }
 
     private long getDueNanos(Decision oldest) {
@@ -175,56 +169,53 @@ public final class OutcomeRepair {
         return Math.max(MIN_INTERVAL_NANOS, engine.getUndecidedCount() * 20_000L);
     }
 
-    private void requestOutcomes(Decision oldest, boolean isRepeated, boolean isPartial, long nowNanos) {
-        var requests = new TreeMap<Integer, Request>();
+    private void requestOutcomes(Decision oldest, long nowNanos) {
+        var positionsByLedger = new TreeMap<Integer, LongArrayList>();
         int rank = 0;
         for (Decision decision = oldest;
                 decision != null && decision.repairNanos <= nowNanos;
                 decision = engine.getNextUndecided(decision)) {
-            if (isPartial
+            if (stage == Stage.ROTATING
                     && rank++ >= OLDEST_COUNT
                     && decision.repairNanos + RECENT_NANOS < nowNanos
                     && (decision.position + roundCount) % ROTATION_ROUNDS != 0) {
                 continue;
             }
-            boolean asksParticipants = isRepeated && decision.repairNanos + DELAY_NANOS <= nowNanos;
+            boolean asksParticipants = stage != Stage.ASKING_SIBLINGS && decision.repairNanos + DELAY_NANOS <= nowNanos;
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
                 if (participant == ledger || asksParticipants) {
-                    requests.computeIfAbsent(participant, key -> new Request(key, ledger, nowNanos))
-                            .addPosition(decision.position);
+                    positionsByLedger
+                            .computeIfAbsent(participant, _ -> new LongArrayList())
+                            .addLong(decision.position);
                 }
             }
         }
-        roundCount += requests.isEmpty() ? 0 : 1;
-        requests.forEach((target, request) -> {
-            List<NodeConfig> replicas =
-                    target == ledger ? siblings : runtime.getCluster().findReplicas(target);
-            // Two at a time, in rotation, so that one failed replica costs no round.
-            for (int offset = 0; offset < Math.min(2, replicas.size()); offset++) {
-                Link link = peers.getLink(replicas.get((2 * roundCount + offset) % replicas.size())
-                        .index());
-                if (link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-                    link.send(request.message);
-                }
-            }
-        });
+        roundCount += positionsByLedger.isEmpty() ? 0 : 1;
+        positionsByLedger.forEach((target, positions) -> sendRequests(target, positions, nowNanos));
     }
 
-    private static final class Request {
-        final ByteWriter message = new ByteWriter();
-        private long lastPosition;
-
-        Request(int targetLedger, int replyLedger, long sendNanos) {
-            message.writeByte(MessageType.FETCH_OUTCOMES)
-                    .writeVarint(targetLedger)
-                    .writeVarint(replyLedger);
-            message.writeVarint(sendNanos);
-        }
-
-        void addPosition(long position) {
-            message.writeVarint(position - lastPosition);
-            lastPosition = position;
+    private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
+        List<NodeConfig> replicas = chooseReplicas(
+                targetLedger == ledger
+                        ? SiblingPositions.findSiblings(runtime, ledger)
+                        : runtime.getCluster().findReplicas(targetLedger),
+                roundCount);
+        int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
+        var request = new ByteWriter();
+        for (int index = 0; index < positions.size(); ) {
+            request.clear().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(targetLedger);
+            request.writeVarint(ledger).writeVarint(nowNanos);
+            for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
+                request.writeVarint(positions.getLong(index) - lastPosition);
+                lastPosition = positions.getLong(index);
+            }
+            for (NodeConfig replica : replicas) {
+                Link link = peers.getLink(replica.index());
+                if (link.getQueuedBytes() < OutcomeServer.getMaxQueuedBytes(runtime)) {
+                    link.send(request);
+                }
+            }
         }
     }
 }

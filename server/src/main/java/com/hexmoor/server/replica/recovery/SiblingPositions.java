@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.recovery;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.MessageType;
 import java.util.LinkedHashMap;
@@ -21,23 +22,37 @@ final class SiblingPositions {
         long excludedUntilNanos;
     }
 
+    private final NodeRuntime runtime;
+    private final int ledger;
     private final PeerLinks peers;
     private final ByteWriter request = new ByteWriter();
     private final Map<Integer, Sibling> siblingsByNode = new LinkedHashMap<>();
     private final long firstReplyDeadlineNanos;
     private long nextPollNanos;
 
-    SiblingPositions(int ledger, PeerLinks peers, List<NodeConfig> siblings, long firstReplyDeadlineNanos) {
+    SiblingPositions(NodeRuntime runtime, int ledger, PeerLinks peers, long firstReplyDeadlineNanos) {
+        this.runtime = runtime;
+        this.ledger = ledger;
         this.peers = peers;
         this.firstReplyDeadlineNanos = firstReplyDeadlineNanos;
         request.writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
-        siblings.forEach(node -> siblingsByNode.put(node.index(), new Sibling()));
+    }
+
+    static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
+        return runtime.getCluster().findReplicas(ledger).stream()
+                .filter(node -> node.index() != runtime.getSelf().index())
+                .toList();
     }
 
     /** Sends the requests that are due, and returns when the next ones are. */
     long pollSiblings(long nowNanos) {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+            List<Integer> nodes = findSiblings(runtime, ledger).stream()
+                    .map(NodeConfig::index)
+                    .toList();
+            siblingsByNode.keySet().retainAll(nodes);
+            nodes.forEach(node -> siblingsByNode.putIfAbsent(node, new Sibling()));
             siblingsByNode.forEach((node, sibling) -> {
                 Link link = peers.getLink(node);
                 if (!link.isOpen()) {
@@ -48,6 +63,10 @@ final class SiblingPositions {
             });
         }
         return nextPollNanos;
+    }
+
+    int getSiblingCount() {
+        return siblingsByNode.size();
     }
 
     void setPosition(int node, long position) {

@@ -103,6 +103,8 @@ class CatchUpTest {
     private void startSibling(int index, long position, boolean servesHistory) {
         cluster.getMachine(siblings.get(index).index()).start(runtime -> {
             var history = new History(runtime, "history", 0);
+            var transfers = new TransferQueue(runtime);
+            var server = new HistoryServer(0, history, transfers);
             history.appendMark(new LogCursor(position, 0));
             return new ScriptedNode(
                     (link, message) -> {
@@ -112,12 +114,10 @@ class CatchUpTest {
                         if (type == MessageType.FETCH_POSITION) {
                             link.send(reply.writeByte(MessageType.POSITION).writeVarint(position));
                         } else if (servesHistory) {
-                            long afterPosition = message.readVarint();
-                            reply.writeByte(MessageType.HISTORY).writeVarint(afterPosition);
-                            history.fetchAfter(afterPosition, 1 << 10, reply, link::send);
+                            server.onFetchHistory(link, message);
                         }
                     },
-                    history::doWork);
+                    nowNanos -> Math.min(transfers.doWork(nowNanos), history.doWork(nowNanos)));
         });
     }
 
@@ -138,15 +138,17 @@ class CatchUpTest {
     }
 
     private Node createReplica(NodeRuntime runtime) {
-        var others = new ArrayList<>(replicas);
-        others.remove(runtime.getSelf());
-        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), others);
+
+        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), 1 << 20);
         return new ScriptedNode(
                 (link, message) -> {
                     long previousPosition = inbox.getCursor().position();
                     switch (message.readByte()) {
                         case MessageType.POSITION -> catchUp.onPosition(link, message.readVarint());
-                        case MessageType.HISTORY -> catchUp.onHistory(link, message);
+                        case MessageType.HISTORY -> {
+                            message.readVarint();
+                            catchUp.onHistory(link, HistoryPiece.decode(message), runtime.getNanoTime());
+                        }
                         default -> catchUp.onSlice(link, message, runtime.getNanoTime());
                     }
                     if (inbox.getCursor().position() > previousPosition) {

@@ -1,0 +1,29 @@
+package com.hexmoor.server.replica;
+
+import com.hexmoor.server.query.QueryQueues;
+import com.hexmoor.server.replica.recovery.TransferQueue;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+
+/**
+ * What all replicas of a node share.
+ *
+ * @param transferLinks for catch-up and snapshots, so that their large replies delay no outcome
+ * @param fileQueue for work on the files of a generation that no open replica uses
+ */
+record NodeServices(
+        PeerLinks peers,
+        PeerLinks transferLinks,
+        TransferQueue transfers,
+        QueryQueues queryQueues,
+        BackgroundQueue fileQueue) {
+    static NodeServices create(NodeRuntime runtime) {
+        return new NodeServices(
+                new PeerLinks(runtime),
+                new PeerLinks(runtime),
+                new TransferQueue(runtime),
+                new QueryQueues(runtime),
+                runtime.createBackgroundQueue("generations"));
+    }
+}

@@ -1,0 +1,103 @@
+package com.hexmoor.server.replica.recovery;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+
+/** Answers FETCH_OUTCOMES with each operation's outcome, or else with this replica's reads. */
+public final class OutcomeServer {
+    /** The most that one outcome takes in a reply, with its batch time and its original. */
+    private static final int MAX_OUTCOME_BYTES = 64;
+
+    private static final int MAX_LOOKUP_COUNT = 64;
+
+    private final int ledger;
+    private final LedgerEngine engine;
+    private final History history;
+    private final long maxQueuedBytes;
+    private int lookupCount;
+
+    public OutcomeServer(NodeRuntime runtime, int ledger, LedgerEngine engine, History history) {
+        this.ledger = ledger;
+        this.engine = engine;
+        this.history = history;
+        maxQueuedBytes = getMaxQueuedBytes(runtime);
+    }
+
+    /** Returns the backlog of a link above which requests and replies are dropped; a later round repeats them. */
+    static long getMaxQueuedBytes(NodeRuntime runtime) {
+        return Math.clamp(runtime.getMemoryBytes() / 256, 256 << 10, 4 << 20);
+    }
+
+    /** Returns the size at which a request or a reply is split. It leaves room for one more record. */
+    static int getSplitBytes(int maxMessageBytes) {
+        return Math.min(maxMessageBytes / 2, 1 << 20);
+    }
+
+    public void onFetchOutcomes(Link link, ByteReader positions) {
+        if (lookupCount >= MAX_LOOKUP_COUNT || link.getQueuedBytes() > maxQueuedBytes) {
+            return;
+        }
+        var reply = new PendingReply(link, positions.readVarint(), positions.readVarint());
+        var ownReads = new ByteWriter();
+        var decidedPositions = new LongArrayList();
+        for (long position = 0; positions.hasRemaining() && link.getQueuedBytes() <= maxQueuedBytes; ) {
+            position += positions.readVarint();
+            Decision decision = engine.findUndecided(position);
+            if (decision != null) {
+                decision.writeOwnReads(ownReads.clear());
+                reply.results.addReads(position, ledger, ownReads.getArray(), 0, ownReads.getLength());
+                if (reply.results.getByteCount() >= reply.splitBytes) {
+                    reply.sendResults();
+                }
+            } else if (position <= engine.getCursor().position()) {
+                decidedPositions.addLong(position);
+            }
+        }
+        lookupCount++;
+        reply.sendOutcomes(decidedPositions.toLongArray(), 0);
+    }
+
+    private final class PendingReply {
+        final ResultStream results = new ResultStream();
+        final int splitBytes;
+        private final Link link;
+        private final long replyLedger;
+        private final long sendNanos;
+
+        PendingReply(Link link, long replyLedger, long sendNanos) {
+            this.link = link;
+            this.replyLedger = replyLedger;
+            this.sendNanos = sendNanos;
+            splitBytes = getSplitBytes(link.getMaxMessageBytes());
+        }
+
+        void sendOutcomes(long[] positions, int startIndex) {
+            int endIndex = Math.min(positions.length, startIndex + splitBytes / MAX_OUTCOME_BYTES);
+            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, () -> {
+                sendResults();
+                if (endIndex < positions.length && link.isOpen() && link.getQueuedBytes() <= maxQueuedBytes) {
+                    sendOutcomes(positions, endIndex);
+                } else {
+                    lookupCount--;
+                }
+            });
+        }
+
+        void sendResults() {
+            if (!results.isEmpty()) {
+                var message = new ByteWriter().writeByte(MessageType.OUTCOMES).writeVarint(replyLedger);
+                results.drainTo(message.writeVarint(sendNanos));
+                link.send(message);
+            }
+        }
+    }
+}
