@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -62,7 +61,9 @@ public final class NodeMain {
                 files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
         process.start(NodeFactory::createNode);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
-        new CountDownLatch(1).await();
+        process.getRemoval().join();
+        log.log(Level.INFO, "node_removed");
+        System.exit(0);
     }
 
     private static void shutDown(NodeProcess process, EventLog log) {

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
@@ -12,6 +13,7 @@ import com.hexmoor.server.http.HttpApi;
 import com.hexmoor.server.http.HttpBodyAggregator;
 import com.hexmoor.server.http.HttpConnection;
 import com.hexmoor.server.http.HttpRoutes;
+import com.hexmoor.server.membership.Membership;
 import com.hexmoor.server.monitoring.ControlClient;
 import com.hexmoor.server.monitoring.ControlServer;
 import com.hexmoor.server.monitoring.OperationsRoutes;
@@ -46,7 +48,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -75,7 +76,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     /** Nodes draw session ids and token secrets from it. */
     private final RandomGenerator random = new SecureRandom();
 
-    private @Nullable Node node;
+    private final Membership membership;
+    private final CompletableFuture<Void> removal = new CompletableFuture<>();
 
     /** @param onFatalError must stop the process, except in tests */
     NodeProcess(
@@ -101,7 +103,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                         hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
         disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
         archive = Archives.openConfigured(cluster, files.directory());
+        membership = new Membership(this, disk, cluster, self.id(), this::onClusterChanged);
         transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
+        transport.setCluster(membership.getCluster());
         loop = transport.getLoop();
     }
 
@@ -132,8 +136,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                 TlsContexts.selectProvider(cluster.settings()));
         loop.startWork(() -> {
             ProcessMetrics.registerAll(this, transport, this::getStatus);
-            node = nodeFactory.apply(this);
-            return node::doWork;
+            membership.setNode(nodeFactory.apply(this));
+            return membership::doWork;
         });
     }
 
@@ -185,8 +189,20 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         return (int) Math.min(cluster.settings().getInt("max_client_connections", 16_384), availableCount);
     }
 
+    /** Returns a future that completes when this node learns that it has been removed from the cluster. */
+    CompletableFuture<Void> getRemoval() {
+        return removal;
+    }
+
+    private void onClusterChanged(ClusterConfig changed) {
+        transport.setCluster(changed);
+        if (changed.layout().isRemoved(getSelf().index())) {
+            removal.complete(null);
+        }
+    }
+
     private Node getNode() {
-        return Objects.requireNonNull(node, "posted tasks run only after the node is created");
+        return membership;
     }
 
     private NodeStatus getStatus() {
@@ -213,12 +229,27 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     @Override
     public ClusterConfig getCluster() {
-        return cluster;
+        return membership.getCluster();
     }
 
     @Override
     public NodeConfig getSelf() {
-        return self;
+        return membership.getSelf();
+    }
+
+    @Override
+    public void adoptLayout(Layout layout) {
+        membership.adoptLayout(layout);
+    }
+
+    @Override
+    public long getPeerLayoutVersion(Link link) {
+        return membership.getPeerLayoutVersion(link);
+    }
+
+    @Override
+    public int getProtocolVersion(Link link) {
+        return membership.getProtocolVersion(link);
     }
 
     @Override
@@ -238,7 +269,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     @Override
     public Link connect(int peer) {
-        return transport.connect(peer, LinkPurpose.NODE, this);
+        return membership.registerOutgoingLink(transport.connect(peer, LinkPurpose.NODE, this));
     }
 
     @Override

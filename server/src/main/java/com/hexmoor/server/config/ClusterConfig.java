@@ -4,38 +4,66 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The static description of a cluster, identical on every node.
+ * One node's description of its cluster. The layout is replicated; the rest comes from the node's cluster.toml.
  *
- * @param ledgers ledger codes; a code's index is permanent, so new ledgers are only appended
  * @param adminTokenHash the hex SHA-256 of the first token, whose principal is "admin"
  */
-public record ClusterConfig(
-        UUID clusterId, List<String> ledgers, List<NodeConfig> nodes, String adminTokenHash, Settings settings) {
+public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash, Settings settings) {
     public static final int ZONE_COUNT = 3;
 
-    /** Returns the node with id, or throws IllegalArgumentException. */
+    /** Describes a new cluster. */
+    public ClusterConfig(
+            UUID clusterId, List<String> ledgers, List<NodeConfig> nodes, String adminTokenHash, Settings settings) {
+        this(clusterId, new Layout(0, ledgers, nodes, List.of(), List.of()), adminTokenHash, settings);
+    }
+
+    /** Returns the ledger codes by index. */
+    public List<String> ledgers() {
+        return layout.ledgers();
+    }
+
+    /** Returns the nodes by index, including the removed ones. */
+    public List<NodeConfig> nodes() {
+        return layout.nodes();
+    }
+
+    /** Returns the node with id, or throws IllegalArgumentException if it is unknown or removed. */
     public NodeConfig getNode(String id) {
-        return nodes.stream()
-                .filter(node -> node.id().equals(id))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id " + id));
+        return layout.getNode(id);
+    }
+
+    public ClusterConfig withLayout(Layout newLayout) {
+        return new ClusterConfig(clusterId, newLayout, adminTokenHash, settings);
     }
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-        return new ClusterConfig(clusterId, ledgers, List.copyOf(newNodes), adminTokenHash, settings);
+        return withLayout(layout.withNodes(newNodes));
     }
 
     public ClusterConfig withSettings(Settings newSettings) {
-        return new ClusterConfig(clusterId, ledgers, nodes, adminTokenHash, newSettings);
+        return new ClusterConfig(clusterId, layout, adminTokenHash, newSettings);
     }
 
-    /** Returns the nodes that have role, in index order. */
+    /** Returns the nodes that are not removed, in index order. */
+    public List<NodeConfig> findActiveNodes() {
+        return nodes().stream().filter(node -> !layout.isRemoved(node.index())).toList();
+    }
+
+    /** Returns the nodes that have role and are not removed, in index order. */
     public List<NodeConfig> findNodes(Role role) {
-        return nodes.stream().filter(node -> node.role() == role).toList();
+        return nodes().stream()
+                .filter(node -> node.role() == role && !layout.isRemoved(node.index()))
+                .toList();
     }
 
-    /** Returns the nodes that host ledger, including its standby, in index order. */
+    /** Returns the nodes that host ledger, including its standby and the target of a move, in index order. */
     public List<NodeConfig> findReplicas(int ledger) {
-        return nodes.stream().filter(node -> node.ledgers().contains(ledger)).toList();
+        return nodes().stream().filter(node -> node.ledgers().contains(ledger)).toList();
+    }
+
+    /** Returns whether nodeIndex has one of the three replicas that count toward ledger's majority. */
+    public boolean isVoter(int nodeIndex, int ledger) {
+        NodeConfig node = nodes().get(nodeIndex);
+        return node.role() == Role.LEDGER && node.ledgers().contains(ledger) && !layout.isMoveTarget(nodeIndex, ledger);
     }
 }

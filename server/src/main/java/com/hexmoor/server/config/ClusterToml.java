@@ -20,10 +20,18 @@ import java.util.stream.Collectors;
 /** Reads and writes cluster.toml. */
 public final class ClusterToml {
     private static final int FORMAT_VERSION = 1;
-    private static final Set<String> CLUSTER_KEYS =
-            Set.of("format_version", "cluster_id", "admin_token_hash", "ledgers", "settings", "nodes");
+    private static final Set<String> CLUSTER_KEYS = Set.of(
+            "format_version",
+            "cluster_id",
+            "admin_token_hash",
+            "ledgers",
+            "settings",
+            "nodes",
+            "layout_version",
+            "moves");
     private static final Set<String> NODE_KEYS =
-            Set.of("id", "role", "zone", "host", "port", "http_port", "client_port", "ledgers");
+            Set.of("id", "role", "zone", "host", "port", "http_port", "client_port", "ledgers", "removed");
+    private static final Set<String> MOVE_KEYS = Set.of("ledger", "from", "to");
 
     private ClusterToml() {}
 
@@ -45,11 +53,18 @@ public final class ClusterToml {
     }
 
     public static void write(Path file, ClusterConfig cluster) {
-        StringBuilder text =
-                new StringBuilder("# Identical on every node. Append to ledgers and nodes; never reorder.\n");
+        ClusterFiles.writePublic(file, format(cluster));
+    }
+
+    public static String format(ClusterConfig cluster) {
+        Layout layout = cluster.layout();
+        var text = new StringBuilder("# Change ledgers and nodes with hexmoor ledger and hexmoor cluster.\n");
         appendValue(text, "format_version", FORMAT_VERSION);
         appendValue(text, "cluster_id", quote(cluster.clusterId().toString()));
         appendValue(text, "admin_token_hash", quote(cluster.adminTokenHash()));
+        if (layout.version() > 0) {
+            appendValue(text, "layout_version", layout.version());
+        }
         appendValue(text, "ledgers", quoteAll(cluster.ledgers()));
         text.append("\n[settings]\n");
         new TreeMap<>(cluster.settings().values()).forEach((name, value) -> appendValue(text, name, quote(value)));
@@ -64,7 +79,9 @@ public final class ClusterToml {
             if (node.role() == Role.GATEWAY) {
                 appendValue(text, "client_port", node.clientPort());
             }
-            if (node.role().hostsReplicas()) {
+            if (layout.isRemoved(node.index())) {
+                appendValue(text, "removed", true);
+            } else if (node.role().hostsReplicas()) {
                 appendValue(
                         text,
                         "ledgers",
@@ -73,7 +90,13 @@ public final class ClusterToml {
                                 .toList()));
             }
         }
-        ClusterFiles.writePublic(file, text.toString());
+        for (Layout.Move move : layout.moves()) {
+            text.append("\n[[moves]]\n");
+            appendValue(text, "ledger", quote(layout.ledgers().get(move.ledger())));
+            appendValue(text, "from", quote(layout.nodes().get(move.source()).id()));
+            appendValue(text, "to", quote(layout.nodes().get(move.target()).id()));
+        }
+        return text.toString();
     }
 
     /** Returns value as a TOML basic string, whose escapes include those of JSON. */
@@ -99,20 +122,38 @@ public final class ClusterToml {
         List<String> ledgers = LedgerLists.normalize(getStrings(root, "ledgers"));
         Map<String, String> settings = new TreeMap<>();
         root.path("settings").forEachEntry((name, value) -> settings.put(name, value.asText()));
+        List<Integer> removedNodes = new ArrayList<>();
         List<NodeConfig> nodes = new ArrayList<>();
         for (JsonNode node : root.path("nodes")) {
+            if (node.path("removed").booleanValue()) {
+                removedNodes.add(nodes.size());
+            }
             try {
                 nodes.add(parseNode(node, nodes.size(), ledgers));
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException("nodes[" + nodes.size() + "]: " + e.getMessage(), e);
             }
         }
+        int layoutVersion = root.has("layout_version") ? getInt(root, "layout_version") : 0;
+        var placement = new Layout(layoutVersion, ledgers, nodes, removedNodes, List.of());
+        List<Layout.Move> moves = root.path("moves")
+                .valueStream()
+                .map(move -> parseMove(move, placement))
+                .toList();
         return new ClusterConfig(
                 UUID.fromString(getString(root, "cluster_id")),
-                ledgers,
-                List.copyOf(nodes),
+                new Layout(layoutVersion, ledgers, nodes, removedNodes, moves),
                 getString(root, "admin_token_hash"),
                 new Settings(settings));
+    }
+
+    private static Layout.Move parseMove(JsonNode move, Layout layout) {
+        checkKeys(move, MOVE_KEYS);
+        return new Layout.Move(
+                LedgerLists.findIndexes(List.of(getString(move, "ledger")), layout.ledgers())
+                        .getFirst(),
+                layout.getNode(getString(move, "from")).index(),
+                layout.getNode(getString(move, "to")).index());
     }
 
     private static NodeConfig parseNode(JsonNode node, int index, List<String> ledgers) {

@@ -2,6 +2,8 @@ package com.hexmoor.server.config;
 
 import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,35 +18,99 @@ public final class ClusterValidator {
 
     /** Throws IllegalArgumentException for the first rule that cluster breaks. */
     public static void validate(ClusterConfig cluster) {
+        validateLayout(cluster.layout());
+        validateAddresses(cluster.layout(), 0);
+        validateSettings(cluster);
+    }
+
+    /** Checks everything but the addresses. */
+    static void validateLayout(Layout layout) {
+        require(LedgerLists.normalize(layout.ledgers()).equals(layout.ledgers()), "ledger codes must be in upper case");
+        int nodeCount = layout.nodes().size();
+        require(
+                nodeCount <= Layout.MAX_NODE_COUNT,
+                "a cluster has at most %d nodes, including removed ones",
+                Layout.MAX_NODE_COUNT);
+        require(layout.removedNodes().stream().allMatch(index -> index < nodeCount), "a removed node does not exist");
         Set<String> ids = new HashSet<>();
-        Set<String> addresses = new HashSet<>();
-        int[][] replicaCounts = new int[cluster.ledgers().size()][ZONE_COUNT + 1];
-        for (NodeConfig node : cluster.nodes()) {
-            validateNode(node);
+        for (NodeConfig node : layout.nodes()) {
+            validateNode(layout, node);
             require(ids.add(node.id()), "node id %s is used twice", node.id());
-            for (int port : node.getPorts()) {
-                require(port >= 1 && port <= 65535, "node %s has port %d, which must be 1 to 65535", node.id(), port);
-                require(addresses.add(node.formatAddress(port)), "address %s is used twice", node.formatAddress(port));
-            }
-            node.ledgers()
-                    .forEach(ledger -> replicaCounts[ledger][node.role() == Role.STANDBY ? ZONE_COUNT : node.zone()]++);
         }
+        validateRoles(layout);
+        layout.moves().forEach(move -> validateMove(layout, move));
+        validatePlacement(layout);
+    }
+
+    /** Checks the addresses of the nodes from firstNodeIndex on. */
+    static void validateAddresses(Layout layout, int firstNodeIndex) {
+        Set<String> addresses = new HashSet<>();
+        for (NodeConfig node : layout.nodes()) {
+            for (int port : node.getPorts()) {
+                boolean isUnique = layout.isRemoved(node.index()) || addresses.add(node.formatAddress(port));
+                if (node.index() >= firstNodeIndex) {
+                    require(
+                            port >= 1 && port <= 65535,
+                            "node %s has port %d, which must be 1 to 65535",
+                            node.id(),
+                            port);
+                    require(isUnique, "address %s is used twice", node.formatAddress(port));
+                }
+            }
+        }
+    }
+
+    private static void validateRoles(Layout layout) {
         for (Role role : List.of(Role.SEQUENCER, Role.RELAY)) {
-            List<Integer> zones = cluster.findNodes(role).stream()
-                    .map(NodeConfig::zone)
-                    .sorted()
-                    .toList();
-            // A zone's further relays are leaves of its first.
+            var zones = new ArrayList<Integer>();
+            for (NodeConfig node : layout.nodes()) {
+                if (node.role() == role && (role == Role.SEQUENCER || !zones.contains(node.zone()))) {
+                    zones.add(node.zone());
+                    require(
+                            !layout.isRemoved(node.index()),
+                            "node %s is the first %s of its zone, which is fixed; move it with hexmoor replace",
+                            node.id(),
+                            role.getName());
+                }
+            }
+            Collections.sort(zones);
             require(
-                    (role == Role.RELAY ? zones.stream().distinct().toList() : zones).equals(List.of(0, 1, 2)),
+                    zones.equals(List.of(0, 1, 2)),
                     "each of the 3 zones needs one %s, but they are in zones %s",
                     role.getName(),
                     zones);
         }
-        require(!cluster.findNodes(Role.GATEWAY).isEmpty(), "the cluster needs a gateway");
-        validateSettings(cluster);
+        require(
+                layout.nodes().stream()
+                        .anyMatch(node -> node.role() == Role.GATEWAY && !layout.isRemoved(node.index())),
+                "the cluster needs a gateway");
+    }
+
+    private static void validateMove(Layout layout, Layout.Move move) {
+        List<NodeConfig> hosts = layout.nodes().stream()
+                .filter(node -> node.index() == move.source() || node.index() == move.target())
+                .filter(node -> node.ledgers().contains(move.ledger()))
+                .toList();
+        require(
+                hosts.size() == 2
+                        && hosts.getFirst().getReplicaSlot() == hosts.getLast().getReplicaSlot()
+                        && layout.moves().stream()
+                                        .filter(other -> other.ledger() == move.ledger())
+                                        .count()
+                                == 1,
+                "%s must be its ledger's only move, between two of its hosts in one zone",
+                move);
+    }
+
+    private static void validatePlacement(Layout layout) {
+        int[][] replicaCounts = new int[layout.ledgers().size()][ZONE_COUNT + 1];
+        for (NodeConfig node : layout.nodes()) {
+            for (int ledger : node.ledgers()) {
+                replicaCounts[ledger][node.getReplicaSlot()] += layout.isMoveTarget(node.index(), ledger) ? 0 : 1;
+            }
+        }
         for (int ledger = 0; ledger < replicaCounts.length; ledger++) {
-            String code = cluster.ledgers().get(ledger);
+            String code = layout.ledgers().get(ledger);
             for (int zone = 0; zone < ZONE_COUNT; zone++) {
                 int count = replicaCounts[ledger][zone];
                 require(count == 1, "ledger %s has %d replicas in zone %d but needs 1", code, count, zone);
@@ -67,7 +133,7 @@ public final class ClusterValidator {
         }
     }
 
-    private static void validateNode(NodeConfig node) {
+    private static void validateNode(Layout layout, NodeConfig node) {
         String id = node.id();
         require(NODE_ID.matcher(id).matches(), "node id \"%s\" must be 1 to 64 letters, digits, - and _", id);
         require(
@@ -80,17 +146,28 @@ public final class ClusterValidator {
                 "node %s has zone %d, which must be 0, 1 or 2",
                 id,
                 node.zone());
-        boolean hostsReplicas = node.role().hostsReplicas();
         require(
-                hostsReplicas != node.ledgers().isEmpty(),
-                "%s node %s must have %s ledger",
+                node.role().hostsReplicas() || node.ledgers().isEmpty(),
+                "%s node %s must have no ledger",
                 node.role().getName(),
-                id,
-                hostsReplicas ? "a" : "no");
+                id);
+        for (int ledger : node.ledgers()) {
+            require(
+                    ledger < layout.ledgers().size()
+                            && node.ledgers().indexOf(ledger) == node.ledgers().lastIndexOf(ledger),
+                    "node %s has an unknown or repeated ledger with index %d",
+                    id,
+                    ledger);
+            require(
+                    !layout.isRemoved(node.index()),
+                    "node %s still has a replica of %s; move it first with hexmoor ledger move",
+                    id,
+                    layout.ledgers().get(ledger));
+        }
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would add a runtime dependency.
-    private static void require(boolean condition, String format, Object... arguments) {
+    static void require(boolean condition, String format, Object... arguments) {
         if (!condition) {
             throw new IllegalArgumentException(format.formatted(arguments));
         }

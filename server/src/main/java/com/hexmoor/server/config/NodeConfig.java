@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /**
  * One node of the cluster.
  *
- * @param index the node's index in {@link ClusterConfig#nodes()}, which names it in messages and never on disk
+ * @param index the node's index in {@link ClusterConfig#nodes()}, which is permanent
  * @param zone 0, 1 or 2
  * @param port the port for other nodes
  * @param httpPort the port for health, metrics and, on a gateway, the HTTP API
@@ -33,6 +33,15 @@ public record NodeConfig(
     public NodeConfig withAddress(String newHost, int firstPort) {
         int newClientPort = role == Role.GATEWAY ? firstPort + 2 : 0;
         return new NodeConfig(index, id, role, zone, newHost, firstPort, firstPort + 1, newClientPort, ledgers);
+    }
+
+    public NodeConfig withLedgers(List<Integer> newLedgers) {
+        return new NodeConfig(index, id, role, zone, host, port, httpPort, clientPort, newLedgers);
+    }
+
+    /** Returns which copy of a ledger this node holds: its zone's, or 3 for the standby. */
+    public int getReplicaSlot() {
+        return role == Role.STANDBY ? ClusterConfig.ZONE_COUNT : zone;
     }
 
     /** Returns whether the node listens only on loopback. This never depends on name resolution. */

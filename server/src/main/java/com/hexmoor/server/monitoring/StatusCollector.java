@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Asks every node for its status over control links. */
 public final class StatusCollector {
@@ -45,15 +46,16 @@ public final class StatusCollector {
         ByteWriter request = new ByteWriter().writeByte(ControlProtocol.GET_STATUS);
         List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
         BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
-        for (NodeConfig node : cluster.nodes()) {
+        List<NodeConfig> nodes = cluster.findActiveNodes();
+        for (NodeConfig node : nodes) {
             CompletableFuture<NodeStatus> reply =
                     control.sendRequest(node.index(), request).thenApply(ControlProtocol::decodeStatus);
             reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);
         }
         waitForAnswers(successes, replies.size());
-        return new ClusterStatus(cluster.nodes().stream()
-                .map(node -> createReport(cluster, node, replies.get(node.index())))
+        return new ClusterStatus(IntStream.range(0, nodes.size())
+                .mapToObj(index -> createReport(cluster, nodes.get(index), replies.get(index)))
                 .toList());
     }
 

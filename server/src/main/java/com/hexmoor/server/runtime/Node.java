@@ -1,6 +1,7 @@
 package com.hexmoor.server.runtime;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.config.ClusterConfig;
 
 /**
  * The logic of one role. Its constructor and every method run on the node thread, never reentrantly. An exception
@@ -20,6 +21,12 @@ public interface Node {
      * @return the value of {@link NodeRuntime#getNanoTime()} at which to call again at the latest
      */
     long doWork(long nowNanos);
+
+    /**
+     * Reports a new layout in {@link NodeRuntime#getCluster()}; versions may be skipped. A message is delivered only
+     * once this node's layout is at least as new as its sender's was, but the sender's may be older.
+     */
+    default void onClusterChanged(ClusterConfig previous) {}
 
     NodeStatus getStatus();
 

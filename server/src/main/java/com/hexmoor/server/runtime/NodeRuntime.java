@@ -1,6 +1,7 @@
 package com.hexmoor.server.runtime;
 
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -8,9 +9,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's only access to the outside, so that production and the simulator run the same logic. */
 public interface NodeRuntime {
+    /** Returns the current configuration; see {@link Node#onClusterChanged}. */
     ClusterConfig getCluster();
 
     NodeConfig getSelf();
+
+    /** On a sequencer, makes a committed layout current and spreads it, unless this node has its version. */
+    default void adoptLayout(Layout layout) {
+        throw new UnsupportedOperationException("this runtime has a fixed layout");
+    }
+
+    /** Returns the layout version that the peer of link had when it sent its latest message. */
+    default long getPeerLayoutVersion(Link link) {
+        return getCluster().layout().version();
+    }
+
+    /** Returns the protocol version to send on link: the newest that both nodes speak, once the peer has answered. */
+    default int getProtocolVersion(Link link) {
+        throw new UnsupportedOperationException("this runtime has no peers");
+    }
 
     /** Returns monotonic time, which is positive and never wraps. */
     long getNanoTime();

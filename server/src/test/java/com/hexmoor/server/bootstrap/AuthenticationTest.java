@@ -57,7 +57,7 @@ class AuthenticationTest {
         assertClosed(nodes.connectWithTls(port, null), greeting, MESSAGE);
         assertClosed(nodes.connectWithTls(port, foreign.files.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
         assertClosed(nodes.connectWithTls(port, sameNames.getNodeKeyFile("sequencer-1")), greeting, MESSAGE);
-        assertClosed(nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1")), new byte[] {2, 0}, MESSAGE);
+        assertClosed(nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1")), new byte[] {1, 0}, MESSAGE);
         assertThat(node.callOnNodeThread(node.events::size)).isZero();
 
         try (Socket socket = nodes.connectWithTls(port, nodes.files.getNodeKeyFile("sequencer-1"))) {

@@ -45,6 +45,8 @@ class LinkTest {
         for (int index = 0; index < messages.length; index++) {
             messages[index] = new byte[index == 100 ? 9 << 20 : 1 + random.nextInt(1 << random.nextInt(17))];
             random.nextBytes(messages[index]);
+            // The runtime reserves some message types.
+            messages[index][0] = MESSAGE[0];
         }
         Link link = sender.connectAndSend(1, messages);
         Link accepted = null;

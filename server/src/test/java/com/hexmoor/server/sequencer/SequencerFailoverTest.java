@@ -136,7 +136,8 @@ class SequencerFailoverTest {
         // This is the loss that the rule prevents.
         assertThat(group.getStatus(group.findLeader()).position())
                 .isLessThan(group.gateways.getFirst().getLastPlacedPosition());
-        assertThat(group.getStatus(group.findLeader()).problems())
+        // Either remaining sequencer may win; only the restarted one uses the override.
+        assertThat(group.getStatus((leader + 1) % 3).problems())
                 .anyMatch(problem -> problem.contains("trusted_sequencers"));
     }
 

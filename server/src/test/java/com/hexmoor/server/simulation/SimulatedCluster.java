@@ -1,6 +1,7 @@
 package com.hexmoor.server.simulation;
 
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,11 +11,13 @@ import java.util.function.Consumer;
  * starts it, with a production node or a scripted one. The seed determines the whole run.
  */
 public final class SimulatedCluster {
-    private final ClusterConfig config;
+    private ClusterConfig config;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SimulatedArchive archive;
-    private final List<SimulatedMachine> machines;
+    private final List<SimulatedMachine> machines = new ArrayList<>();
+    private List<SimulatedMachine> activeMachines;
+    private Consumer<SimulatedMachine> machineListener = _ -> {};
     private final List<LogEvent> logEvents = new ArrayList<>();
     private Consumer<LogEvent> logListener = _ -> {};
 
@@ -23,11 +26,10 @@ public final class SimulatedCluster {
         scheduler = new Scheduler(seed);
         network = new SimulatedNetwork(this, scheduler, config.nodes().size());
         archive = new SimulatedArchive(scheduler.getRandom());
-        machines = config.nodes().stream()
-                .map(node -> new SimulatedMachine(this, node))
-                .toList();
+        addMachines();
     }
 
+    /** Returns the configuration with the newest layout that any node has adopted. */
     public ClusterConfig getConfig() {
         return config;
     }
@@ -49,8 +51,14 @@ public final class SimulatedCluster {
         return machines.get(nodeIndex);
     }
 
+    /** Returns the machines of the nodes that are not removed. */
     public List<SimulatedMachine> getMachines() {
-        return machines;
+        return activeMachines;
+    }
+
+    /** machineListener receives the machine of each added node, and must only schedule its effects. */
+    public void setMachineListener(Consumer<SimulatedMachine> machineListener) {
+        this.machineListener = machineListener;
     }
 
     /** Returns what every node has logged, in order. */
@@ -61,6 +69,24 @@ public final class SimulatedCluster {
     /** logListener runs inside the node's call, so it must only schedule its effects. */
     public void setLogListener(Consumer<LogEvent> logListener) {
         this.logListener = logListener;
+    }
+
+    void onLayoutAdopted(Layout layout) {
+        if (layout.version() > config.layout().version()) {
+            config = config.withLayout(layout);
+            network.setNodeCount(config.nodes().size());
+            addMachines();
+        }
+    }
+
+    private void addMachines() {
+        while (machines.size() < config.nodes().size()) {
+            machines.add(new SimulatedMachine(this, config.nodes().get(machines.size())));
+            machineListener.accept(machines.getLast());
+        }
+        activeMachines = config.findActiveNodes().stream()
+                .map(node -> machines.get(node.index()))
+                .toList();
     }
 
     void addLogEvent(LogEvent event) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.simulation;
 
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -15,6 +16,7 @@ public final class SimulatedMachine {
 
     private final SimulatedCluster cluster;
     private final NodeConfig config;
+    private ClusterConfig fileConfig;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private Consumer<Throwable> failureHandler = this::reportFailure;
@@ -25,11 +27,22 @@ public final class SimulatedMachine {
     SimulatedMachine(SimulatedCluster cluster, NodeConfig config) {
         this.cluster = cluster;
         this.config = config;
+        fileConfig = cluster.getConfig();
         disk = new SimulatedDisk(cluster.getScheduler().getRandom());
     }
 
+    /** Returns this machine's node in the newest layout. */
     public NodeConfig getConfig() {
-        return config;
+        return cluster.getConfig().nodes().get(config.index());
+    }
+
+    /** Returns the content of this machine's cluster.toml: by default, the configuration when it was added. */
+    public ClusterConfig getFileConfig() {
+        return fileConfig;
+    }
+
+    public void setFileConfig(ClusterConfig fileConfig) {
+        this.fileConfig = fileConfig;
     }
 
     public SimulatedDisk getDisk() {
@@ -52,7 +65,7 @@ public final class SimulatedMachine {
 
     /** Returns the status of the running node. */
     public NodeStatus getStatus() {
-        return getRunningProcess().getNode().getStatus();
+        return getRunningProcess().getMembership().getStatus();
     }
 
     /** Returns true while the process is running and not paused. */

@@ -18,8 +18,8 @@ public final class SimulatedNetwork {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final List<SimulatedLink> links = new ArrayList<>();
-    private final int[][] blockCounts;
-    private final long[] extraLatencyNanos;
+    private int[][] blockCounts = {};
+    private long[] extraLatencyNanos = {};
     private long meanLatencyNanos = 200 * Scheduler.MICROSECOND;
     private long socketBufferBytes = 64 << 10;
     private int maxMessageBytes = Link.MAX_MESSAGE_BYTES;
@@ -27,8 +27,7 @@ public final class SimulatedNetwork {
     SimulatedNetwork(SimulatedCluster cluster, Scheduler scheduler, int nodeCount) {
         this.cluster = cluster;
         this.scheduler = scheduler;
-        blockCounts = new int[nodeCount + 1][nodeCount + 1];
-        extraLatencyNanos = new long[nodeCount + 1];
+        setNodeCount(nodeCount);
         scheduler.schedule(KEEPALIVE_INTERVAL_NANOS, this::checkKeepalives);
     }
 
@@ -98,6 +97,14 @@ public final class SimulatedNetwork {
                 link.close();
             }
         }
+    }
+
+    void setNodeCount(int nodeCount) {
+        var grown = new int[nodeCount + 1][];
+        Arrays.setAll(
+                grown, row -> Arrays.copyOf(row < blockCounts.length ? blockCounts[row] : new int[0], nodeCount + 1));
+        blockCounts = grown;
+        extraLatencyNanos = Arrays.copyOf(extraLatencyNanos, nodeCount + 1);
     }
 
     SimulatedLink connect(LinkOwner owner, int peer) {

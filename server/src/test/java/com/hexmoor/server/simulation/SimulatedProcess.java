@@ -3,7 +3,9 @@ package com.hexmoor.server.simulation;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.membership.Membership;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
@@ -39,7 +41,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private final Map<String, DoubleSupplier> metrics = new TreeMap<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     private Consumer<ByteReader> messageInterceptor = _ -> {};
-    private @Nullable Node node;
+    private @Nullable Membership membership;
     private boolean alive = true;
     private boolean paused;
     private boolean workRequested;
@@ -58,12 +60,27 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public ClusterConfig getCluster() {
-        return cluster.getConfig();
+        return getMembership().getCluster();
     }
 
     @Override
     public NodeConfig getSelf() {
-        return machine.getConfig();
+        return getMembership().getSelf();
+    }
+
+    @Override
+    public void adoptLayout(Layout layout) {
+        getMembership().adoptLayout(layout);
+    }
+
+    @Override
+    public long getPeerLayoutVersion(Link link) {
+        return getMembership().getPeerLayoutVersion(link);
+    }
+
+    @Override
+    public int getProtocolVersion(Link link) {
+        return getMembership().getProtocolVersion(link);
     }
 
     @Override
@@ -88,7 +105,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public Link connect(int peer) {
-        return cluster.getNetwork().connect(this, peer);
+        return getMembership().registerOutgoingLink(cluster.getNetwork().connect(this, peer));
     }
 
     @Override
@@ -149,7 +166,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     public Node getNode() {
-        return Objects.requireNonNull(node, "the node's constructor has not returned");
+        return getMembership().getNode();
+    }
+
+    Membership getMembership() {
+        return Objects.requireNonNull(membership, "the process has not started");
     }
 
     /** Lets messageInterceptor inspect or alter each message before the node gets it. */
@@ -171,7 +192,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public int getAddress() {
-        return getSelf().index();
+        return machine.getConfig().index();
     }
 
     @Override
@@ -199,7 +220,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     public void onMessage(Link link, ByteReader message) {
         messageInterceptor.accept(message);
         try {
-            getNode().onMessage(link, message);
+            getMembership().onMessage(link, message);
         } catch (MalformedDataException exception) {
             if (link.getPeer() != Link.CLIENT) {
                 throw exception;
@@ -211,12 +232,23 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public void onClosed(Link link) {
-        getNode().onClosed(link);
+        getMembership().onClosed(link);
         requestWork();
     }
 
     void start(Function<NodeRuntime, ? extends Node> nodeFactory) {
-        execute(() -> node = nodeFactory.apply(this));
+        execute(() -> {
+            membership = new Membership(
+                    this, disk, machine.getFileConfig(), machine.getConfig().id(), this::onClusterChanged);
+            membership.setNode(nodeFactory.apply(this));
+        });
+    }
+
+    private void onClusterChanged(ClusterConfig changed) {
+        cluster.onLayoutAdopted(changed.layout());
+        if (changed.layout().isRemoved(getAddress())) {
+            scheduler.schedule(0, () -> dispatch(machine::shutDown));
+        }
     }
 
     void kill() {

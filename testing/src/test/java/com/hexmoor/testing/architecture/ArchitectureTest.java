@@ -31,6 +31,8 @@ class ArchitectureTest {
             .importPackages("com.hexmoor");
 
     private static final String[] NODE_LOGIC = Stream.of(
+                    "auth",
+                    "membership",
                     "chunks",
                     "raft",
                     "sequencer",

@@ -44,7 +44,7 @@ final class AddressBook {
     }
 
     private InetSocketAddress lookUp(NodeConfig peer) {
-        NodeConfig current = reloadIfChanged().getNode(peer.id());
+        NodeConfig current = reloadIfChanged().layout().findNode(peer.id()).orElse(peer);
         var address = new InetSocketAddress(current.host(), current.port());
         if (address.isUnresolved()) {
             throw new IllegalStateException("host " + current.host() + " has no address");

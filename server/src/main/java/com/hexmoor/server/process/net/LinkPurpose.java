@@ -10,8 +10,8 @@ public enum LinkPurpose {
     /** Status requests and token checks, which the runtime answers itself. */
     CONTROL(1);
 
-    /** The version of all messages between nodes. */
-    static final int PROTOCOL_VERSION = 1;
+    /** The version of the framing, which stays fixed: the version of the messages is negotiated after this frame. */
+    static final int PROTOCOL_VERSION = 2;
 
     private final int code;
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transport {
     private static final long REFUSAL_LOG_INTERVAL_NANOS = 10_000_000_000L;
 
-    private final ClusterConfig cluster;
+    private volatile ClusterConfig cluster;
     private final NodeConfig self;
     private final NodeLoop loop;
     private final EventLog log;
@@ -94,7 +94,7 @@ public final class Transport {
     }
 
     public void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
-        var connections = new Semaphore(1024 + 8 * cluster.nodes().size());
+        var connections = new Semaphore(4096 + 8 * cluster.nodes().size());
         listen(
                 self.port(),
                 tls.fromNodes(),
@@ -123,6 +123,10 @@ public final class Transport {
 
     public ClusterConfig getCluster() {
         return cluster;
+    }
+
+    public void setCluster(ClusterConfig changed) {
+        cluster = changed;
     }
 
     public NodeLoop getLoop() {

@@ -1,0 +1,319 @@
+package com.hexmoor.server.membership;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.NodeStatus;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that is
+ * greeted with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
+ * introduce a version, after they have committed it.
+ */
+public final class Membership implements Node {
+    /** A {@link Greeting}. */
+    static final int GREETING = 120;
+
+    /** No body. */
+    static final int FETCH_LAYOUT = 121;
+
+    /** The reply to FETCH_LAYOUT: a {@link Layout}. */
+    static final int LAYOUT = 122;
+
+    /** How long the open links of a removed node still carry its messages, so that it can finish its requests. */
+    private static final long DRAIN_NANOS = 10_000_000_000L;
+
+    /** How long the status shows a refused link, and the least time between two log events for it. */
+    private static final long REFUSAL_INTERVAL_NANOS = 10_000_000_000L;
+
+    private static final long MAX_HELD_BYTES = 16 << 20;
+
+    private static final class LinkState {
+        final MessageFragments fragments = new MessageFragments();
+        final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
+        long heldBytes;
+        long peerLayoutVersion;
+        int protocolVersion = Greeting.OLDEST_PROTOCOL;
+        long expiryNanos = Long.MAX_VALUE;
+
+        /** The node learns of an accepted link only by its first message. */
+        boolean isKnownToNode;
+    }
+
+    private record Refusal(String reason, long loggedNanos, long latestNanos) {}
+
+    private final NodeRuntime runtime;
+    private final ClusterConfig fileConfig;
+    private final int selfIndex;
+    private final LayoutStore store;
+    private final Consumer<ClusterConfig> onChanged;
+    private final Map<Link, LinkState> links = new LinkedHashMap<>();
+    private final Map<Integer, Refusal> refusalsByPeer = new TreeMap<>();
+    private @Nullable BackgroundQueue storeQueue;
+    private @Nullable Node node;
+    private Layout layout;
+    private Greeting greeting;
+    private volatile ClusterConfig cluster;
+
+    /**
+     * Loads the stored layout from disk, which replaces that of fileConfig unless it is older.
+     *
+     * @param onChanged receives each later configuration before the node does
+     */
+    public Membership(
+            NodeRuntime runtime,
+            Disk disk,
+            ClusterConfig fileConfig,
+            String selfId,
+            Consumer<ClusterConfig> onChanged) {
+        this.runtime = runtime;
+        this.fileConfig = fileConfig;
+        this.onChanged = onChanged;
+        store = new LayoutStore(disk);
+        Layout stored = store.loadLayout();
+        layout = stored != null && stored.version() >= fileConfig.layout().version() ? stored : fileConfig.layout();
+        greeting = Greeting.createFor(layout);
+        cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
+        selfIndex = layout.getNode(selfId).index();
+    }
+
+    /** Thread-safe, like {@link #getSelf}. */
+    public ClusterConfig getCluster() {
+        return cluster;
+    }
+
+    public NodeConfig getSelf() {
+        return cluster.nodes().get(selfIndex);
+    }
+
+    public void setNode(Node newNode) {
+        node = newNode;
+    }
+
+    public Node getNode() {
+        return Objects.requireNonNull(node, "the node's constructor has not returned");
+    }
+
+    /** Greets the peer of a link that the node has just opened, and returns link. */
+    public Link registerOutgoingLink(Link link) {
+        addLink(link).isKnownToNode = true;
+        return link;
+    }
+
+    /** See {@link NodeRuntime#adoptLayout}. */
+    public void adoptLayout(Layout next) {
+        if (next.version() <= layout.version()) {
+            return;
+        }
+        if (!next.isExtensionOf(layout)) {
+            throw new IllegalStateException("the sequencers' log contradicts this node: "
+                    + greeting.describeDifference(Greeting.createFor(next)));
+        }
+        saveLayout(next);
+        layout = next;
+        greeting = Greeting.createFor(next);
+        cluster = fileConfig.withLayout(next.withAddressesOf(fileConfig.layout()));
+        runtime.log(Level.INFO, "layout_changed", "version", next.version());
+        onChanged.accept(cluster);
+        links.forEach((link, state) -> {
+            sendGreeting(link);
+            if (next.isRemoved(link.getPeer())) {
+                state.expiryNanos = Math.min(state.expiryNanos, runtime.getNanoTime() + DRAIN_NANOS);
+            }
+        });
+    }
+
+    @Override
+    public void onMessage(Link link, ByteReader message) {
+        if (link.getPeer() == Link.CLIENT) {
+            getNode().onMessage(link, message);
+        } else {
+            LinkState state = links.get(link);
+            routeMessage(link, state == null ? addLink(link) : state, message);
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        LinkState state = links.remove(link);
+        if (state == null || state.isKnownToNode) {
+            getNode().onClosed(link);
+        }
+    }
+
+    @Override
+    public long doWork(long nowNanos) {
+        return getNode().doWork(nowNanos);
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        NodeStatus status = getNode().getStatus();
+        refusalsByPeer
+                .values()
+                .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
+        if (refusalsByPeer.isEmpty()) {
+            return status;
+        }
+        var problems = new ArrayList<String>();
+        refusalsByPeer.forEach(
+                (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
+        problems.addAll(status.problems());
+        return new NodeStatus(status.ready(), status.leader(), status.position(), status.replicas(), problems);
+    }
+
+    @Override
+    public void shutDown(Runnable onStopped) {
+        getNode().shutDown(onStopped);
+    }
+
+    /** See {@link NodeRuntime#getProtocolVersion}. */
+    public int getProtocolVersion(Link link) {
+        LinkState state = links.get(link);
+        return state == null ? Greeting.OLDEST_PROTOCOL : state.protocolVersion;
+    }
+
+    /** See {@link NodeRuntime#getPeerLayoutVersion}. */
+    public long getPeerLayoutVersion(Link link) {
+        LinkState state = links.get(link);
+        return state == null ? 0 : state.peerLayoutVersion;
+    }
+
+    /** A node that restarted with an older layout could delete a replica that it has gained since, so that case blocks. */
+    private void saveLayout(Layout next) {
+        if (next.isRemoved(selfIndex)
+                || !next.nodes().get(selfIndex).ledgers().equals(getSelf().ledgers())) {
+            store.saveLayout(next);
+            return;
+        }
+        if (storeQueue == null) {
+            storeQueue = runtime.createBackgroundQueue("layout");
+        }
+        storeQueue.execute(() -> store.saveLayout(next), () -> {});
+    }
+
+    private LinkState addLink(Link link) {
+        var state = new LinkState();
+        state.expiryNanos = layout.isRemoved(link.getPeer()) ? 0 : Long.MAX_VALUE;
+        links.put(link, state);
+        sendGreeting(link);
+        return state;
+    }
+
+    private void sendGreeting(Link link) {
+        link.send(greeting.encode(new ByteWriter(32).writeByte(GREETING)));
+    }
+
+    private void routeMessage(Link link, LinkState state, ByteReader message) {
+        int type = message.hasRemaining() ? message.getArray()[message.getOffset()] : 0;
+        switch (type) {
+            case GREETING -> onGreeting(link, state, Greeting.decode(skipType(message)));
+            case FETCH_LAYOUT -> MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
+            case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
+            case MessageFragments.FRAGMENT -> {
+                ByteReader whole = isExpired(state) ? null : state.fragments.addFragment(skipType(message));
+                if (whole != null) {
+                    routeMessage(link, state, whole);
+                }
+            }
+            default -> onNodeMessage(link, state, message);
+        }
+    }
+
+    private void onNodeMessage(Link link, LinkState state, ByteReader message) {
+        if (isExpired(state)) {
+            // The link stays open, so that the removed node can fetch the layout and stop.
+            return;
+        }
+        if (state.peerLayoutVersion <= layout.version() && state.heldMessages.isEmpty()) {
+            deliverMessage(link, state, message);
+            return;
+        }
+        state.heldMessages.add(message);
+        state.heldBytes += message.getRemaining();
+        if (state.heldBytes > MAX_HELD_BYTES) {
+            link.close();
+        }
+    }
+
+    private boolean isExpired(LinkState state) {
+        return state.expiryNanos != Long.MAX_VALUE && runtime.getNanoTime() > state.expiryNanos;
+    }
+
+    private void deliverMessage(Link link, LinkState state, ByteReader message) {
+        state.isKnownToNode = true;
+        getNode().onMessage(link, message);
+    }
+
+    private void onGreeting(Link link, LinkState state, Greeting peer) {
+        String conflict = greeting.findConflict(peer);
+        if (conflict != null) {
+            refuseLink(link, conflict);
+            return;
+        }
+        state.protocolVersion = greeting.negotiateProtocol(peer);
+        state.peerLayoutVersion = peer.layoutVersion();
+        if (peer.layoutVersion() > layout.version()) {
+            link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
+        } else {
+            refusalsByPeer.remove(link.getPeer());
+        }
+    }
+
+    private void onLayout(Link source, Layout next) {
+        if (next.version() > layout.version()) {
+            if (!next.isExtensionOf(layout)) {
+                refuseLink(source, greeting.describeDifference(Greeting.createFor(next)));
+                return;
+            }
+            ClusterConfig previous = cluster;
+            adoptLayout(next);
+            getNode().onClusterChanged(previous);
+        }
+        // The node may open links while it handles a message.
+        new LinkedHashMap<>(links).forEach((link, state) -> {
+            while (state.peerLayoutVersion <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
+                state.heldBytes -= state.heldMessages.getFirst().getRemaining();
+                deliverMessage(link, state, state.heldMessages.removeFirst());
+            }
+        });
+    }
+
+    private void refuseLink(Link link, String reason) {
+        long nowNanos = runtime.getNanoTime();
+        Refusal earlier = refusalsByPeer.get(link.getPeer());
+        long loggedNanos = earlier == null ? nowNanos - REFUSAL_INTERVAL_NANOS : earlier.loggedNanos;
+        if (nowNanos - loggedNanos >= REFUSAL_INTERVAL_NANOS) {
+            loggedNanos = nowNanos;
+            runtime.log(Level.ERROR, "link_refused", "peer", getNodeId(link.getPeer()), "cause", reason);
+        }
+        refusalsByPeer.put(link.getPeer(), new Refusal(reason, loggedNanos, nowNanos));
+        link.close();
+    }
+
+    private String getNodeId(int nodeIndex) {
+        return layout.nodes().get(nodeIndex).id();
+    }
+
+    private static ByteReader skipType(ByteReader message) {
+        message.readByte();
+        return message;
+    }
+}
