@@ -30,12 +30,17 @@ groups:
         annotations:
           summary: "No sequencer leads, so transfers are refused."
           runbook: docs/operations.md#a-lost-majority
+      # A ledger with no running replica has no series of its own. Ledgers are never removed, so this rule retains them.
+      - record: hexmoor:ledger_seen
+        expr: group by (ledger) (hexmoor_replica_decided_position or last_over_time(hexmoor:ledger_seen[1d]))
       - alert: HexmoorLedgerLostMajority
-        expr: count by (ledger) (hexmoor_replica_decided_position and on (instance) hexmoor_node_info{role="ledger"}) < 2
+        expr: >-
+          hexmoor:ledger_seen unless on (ledger)
+          count by (ledger) (hexmoor_replica_decided_position and on (instance) hexmoor_node_info{role="ledger"}) >= 2
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Ledger {{ $labels.ledger }} has only one replica."
+          summary: "Ledger {{ $labels.ledger }} has fewer than two replicas."
           runbook: docs/operations.md#a-lost-majority
       - alert: HexmoorTransfersRefused
         expr: sum by (code) (rate(hexmoor_gateway_operation_errors_total{code=~"ledger_unavailable|sequencer_unavailable|overloaded|timeout"}[1m])) > 0

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
 /** The hexmoor command. Any exception becomes one line on standard error and a non-zero exit code. */
 @Command(
         name = "hexmoor",
+        versionProvider = Main.Version.class,
         description = "A deterministic, replicated multi-ledger transaction engine.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
@@ -64,6 +66,21 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the version.")
+    boolean versionRequested;
+
+    /** Reads the version from the jar's manifest. */
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"hexmoor " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
 
     public static void main(String[] arguments) {
         System.exit(createCommandLine().execute(arguments));

@@ -30,7 +30,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
     private static final Refusal BACKLOGGED =
             new Refusal(ResultCode.OVERLOADED, "the client submits more than its connection carries");
-    private static final Refusal CLOSED = new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "the client is closed");
+    static final Refusal CLOSED = new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "the client is closed");
 
     private final GatewayConnector connector;
     private final PendingCalls calls;

@@ -1,12 +1,14 @@
 package com.hexmoor.client;
 
+import com.hexmoor.client.PendingBatch.Refusal;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.protocol.model.TransferId;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,8 @@ final class Dispatcher {
     private final EventExecutor executor;
     private final MemoryBudget budget;
     private final ClientSession session;
+    private final ConflictLookups conflicts = new ConflictLookups(this);
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     // Guarded by this.
     private List<Runnable> queue = new ArrayList<>();
@@ -51,29 +55,70 @@ final class Dispatcher {
         return session.getFirstConnection();
     }
 
+    <T> CompletableFuture<T> createFuture() {
+        return new CallFuture<>(executor);
+    }
+
+    ConflictLookups getConflicts() {
+        return conflicts;
+    }
+
+    /** Throws only if nothing was submitted; otherwise listener gets a result for every operation. */
     void submitBatch(OperationBatch batch, ResultListener listener, long timeoutNanos) {
-        for (int start = 0, end; start < batch.getCount(); start = end) {
-            end = Math.min(batch.getCount(), start + FrameLimits.MAX_ITEMS);
-            while (end - start > 1 && batch.getByteCount(start, end) > PendingBatch.MAX_BYTES) {
-                end = start + (end - start) / 2;
+        checkOpen();
+        int start = 0;
+        try {
+            while (start < batch.getCount()) {
+                start = submitRange(batch, start, listener, timeoutNanos);
             }
-            int byteCount = batch.getByteCount(start, end);
-            acquireBytes(byteCount + (long) (end - start) * PendingBatch.OPERATION_OVERHEAD_BYTES);
-            var copy = new OperationBatch(end - start, byteCount);
-            copy.addRange(batch, start, end);
-            var pending = new PendingBatch(copy, listener, new RetrySchedule(System.nanoTime(), timeoutNanos));
-            synchronized (this) {
-                enqueueTask(() -> session.addBatch(pending));
-                openBatch = null;
-            }
+        } catch (HexmoorException interrupted) {
+            refuseBatch(
+                    copyRange(batch, start, batch.getCount(), listener, timeoutNanos),
+                    new Refusal(interrupted.getCode(), interrupted.getMessage()));
+        } catch (IllegalStateException clientClosed) {
+            refuseBatch(copyRange(batch, start, batch.getCount(), listener, timeoutNanos), ClientSession.CLOSED);
         }
     }
 
-    CompletableFuture<Result> submitOne(Operation operation, @Nullable TransferId id, long timeoutNanos) {
+    /** Submits the operations from start on that fit one frame, and returns the index after them. */
+    private int submitRange(OperationBatch batch, int start, ResultListener listener, long timeoutNanos) {
+        int end = Math.min(batch.getCount(), start + FrameLimits.MAX_ITEMS);
+        while (end - start > 1 && batch.getByteCount(start, end) > PendingBatch.MAX_BYTES) {
+            end = start + (end - start) / 2;
+        }
+        acquireBytes(batch.getByteCount(start, end) + (long) (end - start) * PendingBatch.OPERATION_OVERHEAD_BYTES);
+        PendingBatch pending = copyRange(batch, start, end, listener, timeoutNanos);
+        synchronized (this) {
+            enqueueTask(() -> session.addBatch(pending));
+            openBatch = null;
+        }
+        return end;
+    }
+
+    private static PendingBatch copyRange(
+            OperationBatch batch, int start, int end, ResultListener listener, long timeoutNanos) {
+        var copy = new OperationBatch(end - start, batch.getByteCount(start, end));
+        copy.addRange(batch, start, end);
+        return new PendingBatch(copy, listener, new RetrySchedule(System.nanoTime(), timeoutNanos));
+    }
+
+    /** Calls the listener on the executor, or here once the executor has made its last call. */
+    private void refuseBatch(PendingBatch batch, Refusal reason) {
+        synchronized (this) {
+            if (!isClosed) {
+                enqueueTask(() -> batch.failUnsent(reason));
+                return;
+            }
+        }
+        waitUntilClosed();
+        batch.failUnsent(reason);
+    }
+
+    CompletableFuture<Result> submitOne(Operation operation, LedgerOperation source, long timeoutNanos) {
         var item = new OperationBatch(1, 64);
         item.add(operation, 0);
         acquireBytes(item.getByteCount(0, 1) + PendingBatch.OPERATION_OVERHEAD_BYTES);
-        var future = new ResultFuture(id);
+        var future = new ResultFuture(source, createFuture());
         synchronized (this) {
             if (openBatch == null || !openBatch.canAdd(timeoutNanos)) {
                 var batch = new FutureBatch(timeoutNanos);
@@ -89,14 +134,14 @@ final class Dispatcher {
 
     CompletableFuture<Reply> sendRequest(Request request, long timeoutNanos) {
         acquireBytes(PendingRequest.getBudgetedBytes(request));
-        var pending = new PendingRequest(request, new RetrySchedule(System.nanoTime(), timeoutNanos));
+        var pending = new PendingRequest(request, new RetrySchedule(System.nanoTime(), timeoutNanos), createFuture());
         enqueueTask(() -> session.addRequest(pending));
         return pending.future;
     }
 
     /** Completes the pending calls as refused or unknown, and waits for that unless called on the executor. */
     void close() {
-        var closed = new CompletableFuture<Void>();
+
         synchronized (this) {
             if (isClosed) {
                 return;
@@ -108,6 +153,10 @@ final class Dispatcher {
             isClosed = true;
             openBatch = null;
         }
+        waitUntilClosed();
+    }
+
+    private void waitUntilClosed() {
         if (!executor.inEventLoop()) {
             closed.join();
         }
@@ -157,17 +206,10 @@ final class Dispatcher {
         scheduleTick();
     }
 
-    private static final class ResultFuture {
-        final @Nullable TransferId id;
-        final CompletableFuture<Result> result = new CompletableFuture<>();
-
-        ResultFuture(@Nullable TransferId id) {
-            this.id = id;
-        }
-    }
+    private record ResultFuture(LedgerOperation operation, CompletableFuture<Result> result) {}
 
     /** Single operations, each tagged with the index of its future. */
-    private static final class FutureBatch implements ResultListener {
+    private final class FutureBatch implements ResultListener {
         final OperationBatch operations = new OperationBatch();
         final List<ResultFuture> futures = new ArrayList<>();
         final RetrySchedule schedule;
@@ -188,13 +230,17 @@ final class Dispatcher {
         @Override
         public void onOutcome(long tag, int outcome, long position, long timeMillis) {
             ResultFuture future = futures.get((int) tag);
-            future.result.complete(Result.fromOutcome(future.id, outcome, position, timeMillis));
+            conflicts.completeResult(
+                    future.operation,
+                    Result.fromOutcome(future.operation.id(), outcome, position, timeMillis),
+                    schedule.getDeadlineNanos(),
+                    future.result::complete);
         }
 
         @Override
         public void onFailure(long tag, ResultCode code, String message) {
             ResultFuture future = futures.get((int) tag);
-            future.result.complete(Result.fromFailure(future.id, code, message));
+            future.result.complete(Result.fromFailure(future.operation.id(), code, message));
         }
     }
 }

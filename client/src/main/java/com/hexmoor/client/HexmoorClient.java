@@ -39,8 +39,9 @@ import java.util.function.Supplier;
  * An asynchronous, thread-safe client of one cluster, with batching, gateway failover, deadlines and safe retries.
  *
  * <p>A submission's future always completes with a {@link Result}. Any other future may fail with a {@link
- * HexmoorException}. Futures complete on the client's I/O thread, so dependent actions must not block. A call blocks
- * only while {@link ClientOptions#maxPendingBytes()} is used up.
+ * HexmoorException}. Futures complete on the client's I/O thread, so dependent actions must not block: waiting
+ * there for another call throws IllegalStateException. A call blocks only while {@link
+ * ClientOptions#maxPendingBytes()} is used up. An interrupt then refuses the operations that it has not yet queued.
  */
 public final class HexmoorClient implements AutoCloseable {
     /** As a position: the sequencer's latest commit, which makes a read linearizable. */
@@ -116,7 +117,7 @@ public final class HexmoorClient implements AutoCloseable {
         Operation encoded = SCRATCH.get();
         try {
             OperationMapper.fillOperation(operation, getLedgers(), encoded);
-            return dispatcher.submitOne(encoded, operation.id(), timeoutNanos);
+            return dispatcher.submitOne(encoded, operation, timeoutNanos);
         } catch (HexmoorException e) {
             return CompletableFuture.completedFuture(Result.fromFailure(operation.id(), e.getCode(), e.getMessage()));
         }
@@ -124,7 +125,7 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Submits independent operations in order, and returns their results in the same order. */
     public CompletableFuture<List<Result>> submitAll(List<? extends LedgerOperation> operations) {
-        var collector = new ResultCollector(List.copyOf(operations));
+        var collector = new ResultCollector(List.copyOf(operations), dispatcher, timeoutNanos);
         var batch = new OperationBatch();
         Operation encoded = SCRATCH.get();
         int index = 0;

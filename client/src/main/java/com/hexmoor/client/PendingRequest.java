@@ -18,14 +18,19 @@ final class PendingRequest extends PendingCall {
     private static final int FRAME_BYTES = 48;
 
     final Request request;
-    final CompletableFuture<Reply> future = new CompletableFuture<>();
+    final CompletableFuture<Reply> future;
     boolean isInFlight;
 
     @Nullable
     Refusal latestRefusal;
 
     PendingRequest(Request request, RetrySchedule schedule) {
+        this(request, schedule, new CompletableFuture<>());
+    }
+
+    PendingRequest(Request request, RetrySchedule schedule, CompletableFuture<Reply> future) {
         super(schedule);
+        this.future = future;
         this.request = request;
     }
 

@@ -12,9 +12,14 @@ final class ResultCollector implements ResultListener {
     private final List<? extends LedgerOperation> operations;
     private final Result[] results;
     private final AtomicInteger remainingCount;
-    private final CompletableFuture<List<Result>> future = new CompletableFuture<>();
+    private final CompletableFuture<List<Result>> future;
+    private final ConflictLookups conflicts;
+    private final long deadlineNanos;
 
-    ResultCollector(List<? extends LedgerOperation> operations) {
+    ResultCollector(List<? extends LedgerOperation> operations, Dispatcher dispatcher, long timeoutNanos) {
+        future = dispatcher.createFuture();
+        conflicts = dispatcher.getConflicts();
+        deadlineNanos = System.nanoTime() + timeoutNanos;
         this.operations = operations;
         results = new Result[operations.size()];
         remainingCount = new AtomicInteger(results.length);
@@ -29,7 +34,12 @@ final class ResultCollector implements ResultListener {
 
     @Override
     public void onOutcome(long tag, int outcome, long position, long timeMillis) {
-        setResult((int) tag, Result.fromOutcome(operations.get((int) tag).id(), outcome, position, timeMillis));
+        LedgerOperation operation = operations.get((int) tag);
+        conflicts.completeResult(
+                operation,
+                Result.fromOutcome(operation.id(), outcome, position, timeMillis),
+                deadlineNanos,
+                result -> setResult((int) tag, result));
     }
 
     @Override

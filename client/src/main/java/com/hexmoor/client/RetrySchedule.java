@@ -28,6 +28,10 @@ final class RetrySchedule {
         return allowsRetryAt(retryNanos);
     }
 
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
     boolean allowsRetryAt(long attemptNanos) {
         return attemptNanos - deadlineNanos < 0;
     }

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 
 /** Parses account openings from CSV. A wrong row throws IllegalArgumentException that names its line and field. */
@@ -25,6 +27,11 @@ final class AccountCsvReader {
     private static final int MAX_ROW_CHARACTERS = 1 << 20;
     private static final String EXPECTED_HEADER = "ledger,account,opening_balance,overdraft_limit";
 
+    private static final Pattern LIMIT_NAME = Pattern.compile("limit(?!ed)|overdraft|credit_?line");
+    private static final Pattern STATE_NAME = Pattern.compile(
+            "status|(?<!e)state(?!ment)|frozen|freeze|closed|locked|suspend|active|disabled|enabled|dormant");
+    private static final List<AccountState> RESTRICTED_STATES = List.of(AccountState.FROZEN, AccountState.CLOSED);
+
     private final LedgerCodes ledgers;
     private final List<String> columnNames;
     private final int ledgerColumn;
@@ -32,6 +39,7 @@ final class AccountCsvReader {
     private final int balanceColumn;
     private final int limitColumn;
     private final int stateColumn;
+    private final int[] ignoredColumns;
 
     private AccountCsvReader(CsvRecord header, LedgerCodes ledgers) {
         this.ledgers = ledgers;
@@ -45,6 +53,7 @@ final class AccountCsvReader {
         balanceColumn = getColumn(header, isExport ? "balance" : "opening_balance");
         limitColumn = getColumn(header, "overdraft_limit");
         stateColumn = columnNames.contains("state") ? getColumn(header, "state") : -1;
+        ignoredColumns = findIgnoredColumns(header);
     }
 
     /** Passes each row, in one reused Operation, and its line number to onOpening. */
@@ -151,13 +160,48 @@ final class AccountCsvReader {
         return column;
     }
 
-    private void reportIgnoredColumns(Consumer<String> onWarning) {
+    private int[] findIgnoredColumns(CsvRecord header) {
         List<Integer> usedColumns = List.of(ledgerColumn, accountColumn, balanceColumn, limitColumn, stateColumn);
-        for (int column = 0; column < columnNames.size(); column++) {
-            if (!usedColumns.contains(column) && !columnNames.get(column).isEmpty()) {
+        int[] columns = IntStream.range(0, columnNames.size())
+                .filter(column -> !usedColumns.contains(column))
+                .toArray();
+        for (int column : columns) {
+            String name = columnNames.get(column);
+            if (LIMIT_NAME.matcher(name).find()) {
+                throw createAmbiguityError(header, column, "overdraft_limit");
+            }
+            if (STATE_NAME.matcher(name).find()) {
+                throw createAmbiguityError(header, column, "state");
+            }
+        }
+        return columns;
+    }
+
+    private void reportIgnoredColumns(Consumer<String> onWarning) {
+        for (int column : ignoredColumns) {
+            if (!columnNames.get(column).isEmpty()) {
                 onWarning.accept("ignoring the column " + Texts.quote(columnNames.get(column)));
             }
         }
+    }
+
+    /** A column of any name may mean the state, if it holds another one than the row would get. */
+    private void checkIgnoredFields(CsvRecord row, int state) {
+        for (int column : ignoredColumns) {
+            String text = getField(row, column);
+            for (AccountState other : RESTRICTED_STATES) {
+                if (other.getNumber() != state && text.equalsIgnoreCase(other.toString())) {
+                    throw createAmbiguityError(row, column, "state");
+                }
+            }
+        }
+    }
+
+    private IllegalArgumentException createAmbiguityError(CsvRecord row, int column, String meaning) {
+        return createError(
+                row,
+                "column " + (column + 1) + ", " + Texts.quote(columnNames.get(column)) + ", may mean the account's "
+                        + meaning + "; put those values in one column named " + meaning + ", or remove it");
     }
 
     private void parseRow(CsvRecord row, Operation opening) {
@@ -181,6 +225,7 @@ final class AccountCsvReader {
         opening.openingBalance = parseInteger(row, balanceColumn, Long.MIN_VALUE);
         opening.overdraftLimit = parseInteger(row, limitColumn, 0);
         opening.state = parseState(row);
+        checkIgnoredFields(row, opening.state);
         if (opening.state == Operation.STATE_CLOSED && opening.openingBalance != 0) {
             throw createError(row, "state closed needs a zero balance, but the balance is " + opening.openingBalance);
         }

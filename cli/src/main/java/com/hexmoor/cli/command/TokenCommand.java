@@ -28,7 +28,11 @@ public final class TokenCommand {
         @Option(names = "--principal", required = true, paramLabel = "NAME", description = "The token's owner.")
         String principal = "";
 
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read, transfer or admin.")
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "monitor, read, transfer or admin.")
         TokenRole role = TokenRole.READ;
 
         @Option(

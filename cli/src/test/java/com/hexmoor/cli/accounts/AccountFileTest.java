@@ -100,6 +100,21 @@ class AccountFileTest {
                 .withMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    status       | frozen | line 1: column 5, 'status', may mean the account's state
+                    AccountState | open   | line 1: column 5, 'accountstate', may mean the account's state
+                    Is Blocked   | yes    | line 1: column 5, 'is_blocked', may mean the account's state
+                    credit limit | 500    | line 1: column 5, 'credit_limit', may mean the account's overdraft_limit
+                    zustand      | Frozen | line 2: column 5, 'zustand', may mean the account's state
+                    """)
+    void columnThatMayMeanStateOrLimitIsAmbiguous(String name, String value, String expectedMessage) {
+        String text = "ledger,account,balance,overdraft_limit," + name + "\nUSD,1,5,0," + value;
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(text)))
+                .withMessageStartingWith(expectedMessage);
+    }
+
     @Test
     void accountAboveTheHeaderIsNotSkippedAsATitle() {
         assertThatIllegalArgumentException()

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,7 +29,7 @@ public sealed interface Reply {
             case Totals.KIND -> new Totals(in.readVarint(), Lists.decode(in, () -> LedgerTotal.decode(in)));
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
-            case Tokens.KIND -> new Tokens(Lists.decode(in, () -> TokenInfo.decode(in)));
+            case Tokens.KIND -> Tokens.decodeBody(in);
             default -> throw new MalformedDataException("unknown reply kind=" + kind);
         };
     }
@@ -150,13 +151,28 @@ public sealed interface Reply {
         }
     }
 
-    /** Tokens, without their secrets. */
+    /**
+     * Tokens, without their secrets. Release 1.0.0 cannot decode the role MONITOR, so the list has READ in its place, and
+     * the exact roles follow it.
+     */
     record Tokens(List<TokenInfo> tokens) implements Reply {
         private static final int KIND = 9;
 
         @Override
         public void encode(ByteWriter out) {
-            Lists.encode(tokens, out.writeByte(KIND), token -> token.encode(out));
+            Lists.encode(
+                    tokens,
+                    out.writeByte(KIND),
+                    token -> (token.role() == TokenRole.MONITOR ? token.withRole(TokenRole.READ) : token).encode(out));
+            tokens.forEach(token -> out.writeByte(token.role().getWireValue()));
+        }
+
+        static Tokens decodeBody(ByteReader in) {
+            List<TokenInfo> tokens = new ArrayList<>(Lists.decode(in, () -> TokenInfo.decode(in)));
+            if (in.hasRemaining()) {
+                tokens.replaceAll(token -> token.withRole(TokenRole.decode(in)));
+            }
+            return new Tokens(List.copyOf(tokens));
         }
     }
 
@@ -249,6 +265,10 @@ public sealed interface Reply {
         void encode(ByteWriter out) {
             out.writeString(id).writeString(principal).writeByte(role.getWireValue());
             ScopeRange.encodeList(scope, out);
+        }
+
+        TokenInfo withRole(TokenRole newRole) {
+            return new TokenInfo(id, principal, newRole, scope);
         }
 
         static TokenInfo decode(ByteReader in) {

@@ -3,11 +3,18 @@ package com.hexmoor.protocol.frame;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 
-/** What a token may do. Each role includes the earlier ones, and the ordinal is the wire value. */
+/** What a token may do. The ordinal is the wire value. */
 public enum TokenRole {
     READ,
     TRANSFER,
-    ADMIN;
+    ADMIN,
+    /** May read only metrics and status. */
+    MONITOR;
+
+    /** Returns whether this role may do everything that other may. */
+    public boolean includes(TokenRole other) {
+        return other == MONITOR || (this != MONITOR && compareTo(other) >= 0);
+    }
 
     @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.
     public int getWireValue() {

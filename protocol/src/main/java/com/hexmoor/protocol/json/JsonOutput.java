@@ -7,6 +7,7 @@ import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.Duplicate;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LedgerTotals;
@@ -20,6 +21,7 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
@@ -32,6 +34,9 @@ public final class JsonOutput implements Closeable, Flushable {
             new JsonFactory().setRootValueSeparator(null).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    private static final Instant MIN_TIME = Instant.parse("0000-01-01T00:00:00Z");
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
     private final JsonGenerator out;
 
@@ -81,6 +86,13 @@ public final class JsonOutput implements Closeable, Flushable {
         out.writeStartObject();
         writeOptionalField("id", result.id());
         writeStatusFields(result);
+        if (result.duplicate()) {
+            out.writeBooleanField("duplicate", true);
+        }
+        if (result.originalStatus() != null) {
+            writeLongField("original_position", result.originalPosition());
+            writeOptionalField("original_status", result.originalStatus());
+        }
         if (result.time() != null) {
             writePositionFields(result.position(), result.time());
         }
@@ -102,10 +114,17 @@ public final class JsonOutput implements Closeable, Flushable {
             writePositionFields(entry.position(), time);
         }
         out.writeStringField("principal", entry.principal());
-        writeOperationFields(entry.operation());
-        writeStatusFields(entry.result());
-        if (entry.originalPosition() != 0) {
+        if (entry.operation() instanceof Duplicate) {
+            out.writeStringField("type", "duplicate");
+            writeOptionalField("id", entry.operation().id());
             writeLongField("original_position", entry.originalPosition());
+            out.writeObjectFieldStart("repeated");
+            writeOperationFields(entry.submittedOperation());
+            writeStatusFields(entry.result());
+            out.writeEndObject();
+        } else {
+            writeOperationFields(entry.operation());
+            writeStatusFields(entry.result());
         }
         out.writeEndObject();
     }
@@ -194,9 +213,6 @@ public final class JsonOutput implements Closeable, Flushable {
         if (result.condition() >= 0) {
             out.writeNumberField("condition", result.condition());
         }
-        if (result.duplicate()) {
-            out.writeBooleanField("duplicate", true);
-        }
     }
 
     private void writeOperationFields(LedgerOperation operation) throws IOException {
@@ -235,7 +251,21 @@ public final class JsonOutput implements Closeable, Flushable {
             writeArrayField("conditions", transfer.conditions(), JsonOutput::writeCondition);
         }
         writeOptionalField("reference", transfer.reference());
-        writeOptionalField("expires_at", transfer.expiresAt());
+        if (transfer.expiresAt() != null) {
+            out.writeStringField("expires_at", formatExpiry(transfer.expiresAt()));
+        }
+    }
+
+    /** Keeps the four-digit year of RFC 3339 for a time that rounding or its offset has moved out of that range. */
+    private static String formatExpiry(Instant time) {
+        if (time.isBefore(MIN_TIME)) {
+            return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(ZoneOffset.MAX));
+        }
+        // An expiry is rounded up to the microsecond, so this is the same value.
+        Instant printed = time.isAfter(MAX_TIME) ? time.minusNanos(1) : time;
+        return printed.isAfter(MAX_TIME)
+                ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(printed.atOffset(ZoneOffset.MIN))
+                : printed.toString();
     }
 
     private void writeCondition(Condition condition) throws IOException {

@@ -65,7 +65,7 @@ public final class RequestJson {
                 return role;
             }
         }
-        throw new IllegalArgumentException("expected read, transfer or admin, but found " + Texts.quote(text));
+        throw new IllegalArgumentException("expected monitor, read, transfer or admin, but found " + Texts.quote(text));
     }
 
     /** The fields of any of the objects; a Schema selects the ones that an object may have. */

@@ -31,7 +31,8 @@ public final class OperationMapper {
         } else if (source instanceof AccountUpdate update) {
             fillUpdate(update, ledgers, target);
         } else {
-            throw createInvalid("a client cannot create a ledger");
+            throw createInvalid(
+                    "a " + source.getClass().getSimpleName() + " appears only in the log and cannot be submitted");
         }
     }
 

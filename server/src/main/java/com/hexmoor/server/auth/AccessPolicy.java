@@ -46,6 +46,9 @@ public final class AccessPolicy {
 
     /** Checks a request whose ledgers exist. Lookups and account pages are also filtered when they are answered. */
     public Reply.@Nullable Failure checkRequest(Token token, Request request) {
+        if (!token.role().includes(TokenRole.READ)) {
+            return checkRole(token, TokenRole.READ);
+        }
         return switch (request) {
             case Request.ReadPosition _ -> null;
             case Request.ReadBalances read -> checkAccounts(token, read.accounts());
@@ -84,7 +87,7 @@ public final class AccessPolicy {
     }
 
     private static Reply.@Nullable Failure checkRole(Token token, TokenRole requiredRole) {
-        if (token.role().compareTo(requiredRole) >= 0) {
+        if (token.role().includes(requiredRole)) {
             return null;
         }
         String message = "this needs the role " + requiredRole + ", but the token has " + token.role();

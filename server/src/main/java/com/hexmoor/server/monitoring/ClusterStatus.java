@@ -1,11 +1,15 @@
 package com.hexmoor.server.monitoring;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
 public record ClusterStatus(List<NodeReport> nodes) {
@@ -26,11 +30,18 @@ public record ClusterStatus(List<NodeReport> nodes) {
     public record ReplicaReport(
             String ledger,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long position,
-            String stateHash,
+            @Nullable String stateHash,
             long waitingCount) {}
 
     public String toJson() {
         return Mapper.INSTANCE.valueToTree(this).toString();
+    }
+
+    /** A state hash is a sum over accounts, so the difference between two of them identifies a transfer. */
+    String toJsonWithoutHashes() {
+        JsonNode root = Mapper.INSTANCE.valueToTree(this);
+        root.findParents("state_hash").forEach(replica -> ((ObjectNode) replica).remove("state_hash"));
+        return root.toString();
     }
 
     public static ClusterStatus parseJson(String json) throws IOException {
@@ -40,6 +51,7 @@ public record ClusterStatus(List<NodeReport> nodes) {
     private static final class Mapper {
         static final ObjectMapper INSTANCE = new ObjectMapper()
                 .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     }
 }

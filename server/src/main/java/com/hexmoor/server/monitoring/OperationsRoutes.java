@@ -86,21 +86,24 @@ public final class OperationsRoutes {
             return HttpResponses.createProblem(
                     HttpResponseStatus.UNAUTHORIZED, "the header Authorization: Bearer TOKEN is required");
         }
-        return switch (tokens.check(
-                authorization.substring(BEARER_PREFIX.length()).strip())) {
+        TokenChecker.TokenVerdict verdict =
+                tokens.check(authorization.substring(BEARER_PREFIX.length()).strip());
+        return switch (verdict) {
             case INVALID ->
                 HttpResponses.createProblem(HttpResponseStatus.UNAUTHORIZED, "the token is unknown or revoked");
             case UNKNOWN ->
                 HttpResponses.createProblem(
                         HttpResponseStatus.SERVICE_UNAVAILABLE, "no gateway can check the token now");
-            case VALID ->
+            case READS_LOG, RESTRICTED ->
                 path.equals("/metrics")
                         ? createBody("text/plain; version=0.0.4; charset=utf-8", readOnNodeThread(metrics::formatAll))
-                        : createBody(
-                                "application/json",
-                                StatusCollector.collect(transport.getCluster(), control)
-                                        .toJson());
+                        : createBody("application/json", formatStatus(verdict));
         };
+    }
+
+    private String formatStatus(TokenChecker.TokenVerdict verdict) throws InterruptedException {
+        ClusterStatus collected = StatusCollector.collect(transport.getCluster(), control);
+        return verdict == TokenChecker.TokenVerdict.READS_LOG ? collected.toJson() : collected.toJsonWithoutHashes();
     }
 
     private <T> T readOnNodeThread(Supplier<T> reader)

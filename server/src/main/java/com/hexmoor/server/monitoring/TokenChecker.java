@@ -5,6 +5,8 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
@@ -12,7 +14,7 @@ import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.process.net.ClientConnector;
 import com.hexmoor.server.process.net.Transport;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -24,7 +26,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class TokenChecker {
     enum TokenVerdict {
-        VALID,
+        /** The token may read the log, and so anything derived from it. */
+        READS_LOG,
+        /** The token is valid, but scoped or only for monitoring. */
+        RESTRICTED,
         INVALID,
         UNKNOWN
     }
@@ -38,7 +43,7 @@ public final class TokenChecker {
     private final ClientConnector connector;
     private final Executor executor;
     private final ControlClient control;
-    private final Set<String> acceptedHashes = ConcurrentHashMap.newKeySet();
+    private final Map<String, TokenVerdict> acceptedVerdicts = new ConcurrentHashMap<>();
 
     public TokenChecker(Transport transport, NodeConfig self, ClientConnector connector, ControlClient control) {
         this.cluster = transport.getCluster();
@@ -56,11 +61,11 @@ public final class TokenChecker {
         TokenVerdict verdict = self.role() == Role.GATEWAY ? checkLocally(token).join() : askGateways(token);
         String hash = TokenSecrets.hashSecret(token);
         switch (verdict) {
-            case VALID -> acceptedHashes.add(hash);
-            case INVALID -> acceptedHashes.remove(hash);
+            case READS_LOG, RESTRICTED -> acceptedVerdicts.put(hash, verdict);
+            case INVALID -> acceptedVerdicts.remove(hash);
             case UNKNOWN -> {}
         }
-        return acceptedHashes.contains(hash) ? TokenVerdict.VALID : verdict;
+        return acceptedVerdicts.getOrDefault(hash, verdict);
     }
 
     /** Authenticates with this process's gateway, as a client would. */
@@ -73,7 +78,10 @@ public final class TokenChecker {
             @Override
             public void onFrame(ByteReader frame) {
                 if (frame.readByte() == FrameType.WELCOME) {
-                    verdict.complete(TokenVerdict.VALID);
+                    Welcome welcome = Welcome.decode(frame);
+                    boolean readsLog = welcome.role().includes(TokenRole.READ)
+                            && welcome.scope().isEmpty();
+                    verdict.complete(readsLog ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED);
                 } else {
                     verdict.complete(
                             Reply.Failure.decodeBody(frame).code().isRetryable()

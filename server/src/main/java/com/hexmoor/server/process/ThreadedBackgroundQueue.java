@@ -1,6 +1,9 @@
 package com.hexmoor.server.process;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -10,14 +13,44 @@ import java.util.function.Consumer;
 public final class ThreadedBackgroundQueue implements BackgroundQueue {
     private static final long IDLE_TIMEOUT_SECONDS = 30;
 
-    private final NodeLoop loop;
+    private final Executor nodeThread;
     private final Consumer<Throwable> onFatalError;
-    private final ThreadPoolExecutor executor;
+    private final Executor worker;
+
+    /** A ThreadPoolExecutor whose thread has just ended runs a new task before a queued one, so the order is kept here. */
+    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+
+    private record Task(Runnable action, Runnable onCompleted) {}
 
     public ThreadedBackgroundQueue(String name, NodeLoop loop, Consumer<Throwable> onFatalError) {
-        this.loop = loop;
+        this(createWorker(name), loop::post, onFatalError);
+    }
+
+    /** worker must run one task at a time, in any order. */
+    ThreadedBackgroundQueue(Executor worker, Executor nodeThread, Consumer<Throwable> onFatalError) {
+        this.worker = worker;
+        this.nodeThread = nodeThread;
         this.onFatalError = onFatalError;
-        executor = new ThreadPoolExecutor(
+    }
+
+    @Override
+    public void execute(Runnable task, Runnable onCompleted) {
+        tasks.add(new Task(task, onCompleted));
+        worker.execute(this::runOldestTask);
+    }
+
+    private void runOldestTask() {
+        try {
+            Task task = tasks.remove();
+            task.action().run();
+            nodeThread.execute(task.onCompleted());
+        } catch (Throwable failure) {
+            onFatalError.accept(failure);
+        }
+    }
+
+    private static Executor createWorker(String name) {
+        var executor = new ThreadPoolExecutor(
                 1,
                 1,
                 IDLE_TIMEOUT_SECONDS,
@@ -25,17 +58,6 @@ public final class ThreadedBackgroundQueue implements BackgroundQueue {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(name).daemon().factory());
         executor.allowCoreThreadTimeOut(true);
-    }
-
-    @Override
-    public void execute(Runnable task, Runnable onCompleted) {
-        executor.execute(() -> {
-            try {
-                task.run();
-                loop.post(onCompleted);
-            } catch (Throwable failure) {
-                onFatalError.accept(failure);
-            }
-        });
+        return executor;
     }
 }

@@ -8,6 +8,8 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
@@ -62,7 +64,7 @@ final class TestNodes {
             if (link.getPeer() == Link.CLIENT && message.readByte() == FrameType.HELLO) {
                 var reply = new ByteWriter();
                 if (Hello.decode(message).token().equals(VALID_TOKEN)) {
-                    reply.writeByte(FrameType.WELCOME);
+                    new Welcome(List.of("USD"), "admin", TokenRole.ADMIN, List.of()).encode(reply);
                 } else {
                     new Reply.Failure(ErrorCode.UNAUTHENTICATED, "unknown")
                             .encodeBody(reply.writeByte(FrameType.GOODBYE));

@@ -31,7 +31,8 @@ class OpenApiTest {
                 documented.add(operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey() + queryNames);
             }
         }
-        List<String> expected = new ArrayList<>(List.of("GET /healthz[]", "GET /readyz[]", "GET /metrics[]"));
+        List<String> expected =
+                new ArrayList<>(List.of("GET /healthz[]", "GET /readyz[]", "GET /metrics[]", "GET /v1/status[]"));
         ApiHandlers.ROUTES.forEach(
                 route -> expected.add(route.method() + " " + String.join("/", route.segments()) + route.queryNames()));
 

@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.AccountState;
 import com.hexmoor.protocol.model.AccountUpdate;
+import com.hexmoor.protocol.model.Duplicate;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerOperation;
@@ -117,7 +118,7 @@ final class SerialHistory {
             operation.type = Operation.CREATE_LEDGER;
             operation.ledger = ledgers.getIndex(creation.ledger());
         } else {
-            OperationMapper.fillOperation(entry.operation(), ledgers, operation);
+            OperationMapper.fillOperation(entry.submittedOperation(), ledgers, operation);
         }
         int principal = principalNumbers.computeIfAbsent(entry.principal(), name -> principalNumbers.size());
         int outcome = executor.execute(operation, principal, entry.position(), time.toEpochMilli());
@@ -146,7 +147,7 @@ final class SerialHistory {
                         .toList();
             case AccountOpening opening -> List.of(new AccountKey(opening.ledger(), opening.account()));
             case AccountUpdate update -> List.of(new AccountKey(update.ledger(), update.account()));
-            case LedgerCreation _ -> List.of();
+            case LedgerCreation _, Duplicate _ -> List.of();
         };
     }
 

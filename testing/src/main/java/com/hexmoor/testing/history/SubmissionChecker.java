@@ -124,6 +124,6 @@ final class SubmissionChecker {
     }
 
     private static Submission.Content getContent(LogEntry entry) {
-        return new Submission.Content(entry.principal(), entry.operation());
+        return new Submission.Content(entry.principal(), entry.submittedOperation());
     }
 }

@@ -81,6 +81,38 @@ class AccessControlTest {
     }
 
     @Test
+    void showsStateHashesOnlyToTokensThatMayReadTheLog() {
+        assertThat(readStatus(ADMIN).findValues("state_hash")).isNotEmpty();
+        assertThat(readStatus(member).findParents("waiting_count"))
+                .isNotEmpty()
+                .noneMatch(replica -> replica.has("state_hash"));
+    }
+
+    @Test
+    void limitsMonitorToMetricsAndStatus() {
+        JsonNode created = ADMIN.send("POST", "/v1/tokens", "{'principal':'admin','role':'monitor'}");
+        var monitor = new CheckedApi(created.get("token").asText(), 0);
+        String account = "/v1/ledgers/USD/accounts/" + ownAccount;
+
+        assertThat(ADMIN.get("/v1/tokens").findValuesAsText("role")).contains("monitor");
+        assertThat(readStatus(monitor).findValues("state_hash")).isEmpty();
+        assertThat(monitor.sendUnchecked("GET", "/metrics", "").status()).isEqualTo(200);
+        for (String target : List.of(
+                account,
+                account + "/entries",
+                "/v1/ledgers/USD/accounts",
+                "/v1/ledgers/USD/transfers/1",
+                "/v1/ledgers",
+                "/v1/log",
+                "/v1/tokens")) {
+            monitor.expectProblem(403, "GET", target, "");
+        }
+        assertThat(monitor.submitTransfers(formatTransfer(randomUUID(), ownAccount, otherAccount, 1))
+                        .findValuesAsText("code"))
+                .containsExactly("forbidden");
+    }
+
+    @Test
     void limitsOperationsToRole() {
         var reader = new CheckedApi(createToken(principal, "read").get("token").asText(), 0);
         List<JsonNode> results = List.of(
@@ -141,6 +173,10 @@ class AccessControlTest {
                     .isFalse();
             assertThat(readBalance("USD", ownAccount)).isEqualTo(100);
         }
+    }
+
+    private static JsonNode readStatus(CheckedApi api) {
+        return api.get("/v1/status");
     }
 
     private JsonNode createToken(String tokenPrincipal, String role) {

@@ -11,6 +11,9 @@ import static java.util.UUID.randomUUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.hexmoor.protocol.model.Duplicate;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -20,9 +23,11 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpApiTest {
     private final long payer = openAccount("USD", 100_000);
@@ -62,6 +67,37 @@ class HttpApiTest {
         assertThat(results.at("/6/duplicate").asBoolean()).isTrue();
         assertThat(results.at("/6/position")).isEqualTo(results.at("/0/position"));
         assertThat(readBalance("USD", payee)).isEqualTo(40);
+    }
+
+    @Test
+    void reportsTheFirstUseOfEveryConflictingId() {
+        List<UUID> ids = Stream.generate(UUID::randomUUID).limit(100).toList();
+        JsonNode originals = ADMIN.submitTransfers(
+                ids.stream().map(id -> formatTransfer(id, payer, payee, 2000)).toArray(String[]::new));
+
+        JsonNode conflicts = ADMIN.submitTransfers(
+                ids.stream().map(id -> formatTransfer(id, payee, payer, -2000)).toArray(String[]::new));
+
+        assertThat(conflicts.findValuesAsText("code")).containsOnly("id_conflict");
+        assertThat(conflicts.findValues("original_position")).isEqualTo(originals.findValues("position"));
+        assertThat(conflicts.findValuesAsText("original_status"))
+                .isEqualTo(originals.findValuesAsText("status"))
+                .contains("committed", "rejected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"9999-12-31T23:59:59.9999999Z", "9999-12-31T23:59:59-05:00", "0000-01-01T00:00:00+01:00"})
+    void printsExtremeExpiryAsAnEquivalentRfc3339Time(String expiry) {
+        UUID id = randomUUID();
+        String transfer = formatTransfer(id, payer, payee, 1).replace("]}", "],'expires_at':'TIME'}");
+        ADMIN.submitTransfers(transfer.replace("TIME", expiry));
+
+        String printed =
+                ADMIN.get("/v1/ledgers/USD/transfers/" + id).get("expires_at").asText();
+
+        assertThat(printed).matches("[0-9]{4}-.*");
+        assertThat(ADMIN.submitTransfers(transfer.replace("TIME", printed)).findValuesAsText("duplicate"))
+                .containsExactly("true");
     }
 
     @Test
@@ -186,7 +222,14 @@ class HttpApiTest {
                 ADMIN.submitTransfers(transfer, transfer).at("/0/position").asLong();
         JsonNode page = ADMIN.get("/v1/log?limit=3&from=" + (position - 1));
 
-        assertThat(page.findValuesAsText("type")).containsExactly("open_account", "transfer", "transfer");
+        assertThat(page.get("entries"))
+                .extracting(entry -> entry.get("type").asText())
+                .containsExactly("open_account", "transfer", "duplicate");
+        assertThat(page.at("/entries/2").fieldNames()).toIterable().doesNotContain("status", "legs");
+        assertThat(page.at("/entries/2/repeated/legs")).isEqualTo(page.at("/entries/1/legs"));
+        assertThat(SharedCluster.getClient().readLog(position, 2).join().entries())
+                .map(LogEntry::operation)
+                .hasExactlyElementsOfTypes(Transfer.class, Duplicate.class);
         assertThat(page.at("/entries/2/original_position").asLong()).isEqualTo(position);
         assertThat(page.get("next_position").asLong()).isEqualTo(position + 2);
         assertThat(ADMIN.get("/v1/log?limit=1").at("/entries/0/type").asText()).isEqualTo("create_ledger");

@@ -46,6 +46,11 @@ class ReleaseArchiveTest {
     }
 
     @Test
+    void printsTheVersion() throws Exception {
+        assertThat(runProgram(release + "/bin/hexmoor", "--version")).containsPattern("hexmoor [0-9]+\\.[0-9]+");
+    }
+
+    @Test
     void runsTheDemo() throws Exception {
         assertThat(runProgram(release + "/bin/hexmoor", "demo")).contains("insufficient_funds");
     }

@@ -3,6 +3,8 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerCreation;
@@ -42,7 +44,8 @@ class FormatVersionTest {
 
     private static void verifyFixture(FormatFixture fixture) throws IOException {
         List<LogEntry> order = fixture.recoverOrder();
-        assertThat(fixture.getOrderFile()).hasContent(FormatFixture.formatOrder(order));
+        assertThat(parseOrder(FormatFixture.formatOrder(order)))
+                .isEqualTo(parseOrder(Files.readString(fixture.getOrderFile())));
 
         SimulationContext context = fixture.loadCluster();
         // The simulated wall clock starts again where the fixture's did, and must pass the last batch's time.
@@ -52,13 +55,13 @@ class FormatVersionTest {
         // The audit requires each published operation to have been submitted before any client saw its position.
         listSubmitted(order)
                 .forEach(entry -> context.getHistory()
-                        .recordSubmission(ClientHistory.UNORDERED, entry.principal(), entry.operation()));
+                        .recordSubmission(ClientHistory.UNORDERED, entry.principal(), entry.submittedOperation()));
         new Supervisor(context).restoreAll();
         var workload = new Workload(context);
 
         // Repeating the operations tests the id index, since the audit requires each to be a duplicate or a conflict.
         List<LedgerOperation> operations =
-                listSubmitted(order).map(LogEntry::operation).toList();
+                listSubmitted(order).map(LogEntry::submittedOperation).toList();
         workload.submitOperations(workload.getAdmin(), operations);
         context.requireProgress("repeats finish", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
 
@@ -73,6 +76,20 @@ class FormatVersionTest {
         assertThat(context.getCluster().getLogEvents())
                 .map(LogEvent::name)
                 .doesNotContain("replica_rebuilding", "log_segment_discarded", "log_segment_damaged");
+    }
+
+    /** Gives duplicates the flat form in which release 1.0.0 printed them. */
+    private static List<ObjectNode> parseOrder(String text) throws IOException {
+        List<ObjectNode> entries = new ObjectMapper()
+                .readerFor(ObjectNode.class)
+                .<ObjectNode>readValues(text)
+                .readAll();
+        for (ObjectNode entry : entries) {
+            if (entry.remove("repeated") instanceof ObjectNode repeated) {
+                entry.put("duplicate", true).setAll(repeated);
+            }
+        }
+        return entries;
     }
 
     private static Stream<LogEntry> listSubmitted(List<LogEntry> order) {

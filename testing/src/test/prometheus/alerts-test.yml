@@ -1,0 +1,176 @@
+# Cases for `promtool test rules`. A case without exp_alerts expects none.
+rule_files: [../../../../deploy/alerts.yml]
+tests:
+  - name: USD loses one copy every five minutes, and EUR keeps two replicas
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_info{instance="a", role="ledger"}', values: 1x4 stale}
+      - {series: 'hexmoor_replica_decided_position{instance="a", ledger="USD"}', values: 1x4 stale}
+      - {series: 'hexmoor_node_info{instance="b", role="ledger"}', values: 1x9 stale}
+      - {series: 'hexmoor_replica_decided_position{instance="b", ledger="USD"}', values: 1x9 stale}
+      - {series: 'hexmoor_node_info{instance="c", role="ledger"}', values: 1x14 stale}
+      - {series: 'hexmoor_replica_decided_position{instance="c", ledger="USD"}', values: 1x14 stale}
+      - {series: 'hexmoor_node_info{instance="standby", role="standby"}', values: 1x19 stale}
+      - {series: 'hexmoor_replica_decided_position{instance="standby", ledger="USD"}', values: 1x19 stale}
+      - {series: 'hexmoor_node_info{instance="d", role="ledger"}', values: 1x1600}
+      - {series: 'hexmoor_replica_decided_position{instance="d", ledger="EUR"}', values: 1x1600}
+      - {series: 'hexmoor_node_info{instance="e", role="ledger"}', values: 1x1600}
+      - {series: 'hexmoor_replica_decided_position{instance="e", ledger="EUR"}', values: 1x1600}
+    alert_rule_test:
+      - {alertname: HexmoorLedgerLostMajority, eval_time: 8m}
+      - alertname: HexmoorLedgerLostMajority
+        eval_time: 13m
+        exp_alerts: &lost_majority
+          - exp_labels: {ledger: USD, severity: critical}
+            exp_annotations:
+              summary: Ledger USD has fewer than two replicas.
+              runbook: docs/operations.md#a-lost-majority
+      - {alertname: HexmoorLedgerLostMajority, eval_time: 18m, exp_alerts: *lost_majority}
+      - {alertname: HexmoorLedgerLostMajority, eval_time: 25h, exp_alerts: *lost_majority}
+  - name: HexmoorNodeDown
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="hexmoor"}', values: 1x4 0x4}
+    alert_rule_test:
+      - {alertname: HexmoorNodeDown, eval_time: 4m}
+      - alertname: HexmoorNodeDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, job: hexmoor, severity: warning}
+            exp_annotations:
+              summary: "a does not answer."
+              runbook: docs/operations.md#a-dead-machine
+  - name: HexmoorNodeNotReady
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_ready{instance="a"}', values: 1x9 0x9}
+    alert_rule_test:
+      - {alertname: HexmoorNodeNotReady, eval_time: 12m}
+      - alertname: HexmoorNodeNotReady
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "a is not ready; hexmoor status says why."
+              runbook: docs/operations.md#status
+  - name: HexmoorNodeReportsProblems
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_ready{instance="a"}', values: 1x19}
+      - {series: 'hexmoor_node_problems{instance="a"}', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: HexmoorNodeReportsProblems, eval_time: 12m}
+      - alertname: HexmoorNodeReportsProblems
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "a reports a problem; see hexmoor status."
+              runbook: docs/operations.md#status
+  - name: HexmoorNoLeader
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_leader{instance="a"}', values: 1x4 0x4}
+    alert_rule_test:
+      - {alertname: HexmoorNoLeader, eval_time: 4m}
+      - alertname: HexmoorNoLeader
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No sequencer leads, so transfers are refused."
+              runbook: docs/operations.md#a-lost-majority
+  - name: HexmoorReplicaLagging
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_sequencer_position{instance="b"}', values: 0+10x30}
+      - {series: 'hexmoor_replica_executed_position{instance="a", ledger="USD"}', values: 0+10x9 90x20}
+    alert_rule_test:
+      - {alertname: HexmoorReplicaLagging, eval_time: 10m}
+      - alertname: HexmoorReplicaLagging
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: warning}
+            exp_annotations:
+              summary: "Ledger USD on a is over a minute behind."
+              runbook: docs/operations.md#status
+  - name: HexmoorReplicaRebuilt
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_rebuilds_total{instance="a", ledger="USD"}', values: 0x9 1x9}
+    alert_rule_test:
+      - {alertname: HexmoorReplicaRebuilt, eval_time: 9m}
+      - alertname: HexmoorReplicaRebuilt
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: warning}
+            exp_annotations:
+              summary: "Ledger USD on a failed an integrity check."
+              runbook: docs/operations.md#a-lost-or-damaged-disk
+  - name: HexmoorDiskFilling
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_disk_free_bytes{instance="a"}', values: 1000000000000x59 1000000000000-2000000000x90}
+    alert_rule_test:
+      - {alertname: HexmoorDiskFilling, eval_time: 59m}
+      - alertname: HexmoorDiskFilling
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The disk of a is nearly full, or will be within a day."
+              runbook: docs/operations.md#a-full-disk
+  - name: HexmoorCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_certificate_expiry_seconds{instance="a"}', values: 7776600x19}
+    alert_rule_test:
+      - {alertname: HexmoorCertificateExpiring, eval_time: 9m}
+      - alertname: HexmoorCertificateExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The certificate of a expires within 90 days."
+              runbook: docs/operations.md#keys
+  - name: HexmoorTransfersRefused
+    interval: 15s
+    input_series:
+      - {series: 'hexmoor_gateway_operation_errors_total{code="overloaded"}', values: 0x19 0+5x19}
+      - {series: 'hexmoor_gateway_operation_errors_total{code="forbidden"}', values: 0+5x39}
+    alert_rule_test:
+      - {alertname: HexmoorTransfersRefused, eval_time: 4m}
+      - alertname: HexmoorTransfersRefused
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {code: overloaded, severity: critical}
+            exp_annotations:
+              summary: "Operations fail with overloaded."
+              runbook: docs/operations.md#status
+  - name: HexmoorTransfersWaiting
+    interval: 15s
+    input_series:
+      - {series: 'hexmoor_replica_waiting_transfers{instance="a", ledger="USD"}', values: 3x39}
+      - {series: 'hexmoor_replica_decided_position{instance="a", ledger="USD"}', values: 0+1x19 19x19}
+    alert_rule_test:
+      - {alertname: HexmoorTransfersWaiting, eval_time: 4m}
+      - alertname: HexmoorTransfersWaiting
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: critical}
+            exp_annotations:
+              summary: "Ledger USD on a waits for another ledger."
+              runbook: docs/operations.md#a-lost-majority
+  - name: HexmoorNodeThreadSaturated
+    interval: 15s
+    input_series:
+      - {series: 'hexmoor_node_busy_seconds_total{instance="a"}', values: 0+5x59 300+14x59}
+    alert_rule_test:
+      - {alertname: HexmoorNodeThreadSaturated, eval_time: 14m}
+      - alertname: HexmoorNodeThreadSaturated
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The node thread of a is over 85% busy."
+              runbook: docs/operations.md#metrics
