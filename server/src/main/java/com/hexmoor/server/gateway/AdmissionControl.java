@@ -2,205 +2,210 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
-import com.hexmoor.server.wire.ClusterHealth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which valid operations enter the log. An operation that waits holds no permit beyond its own memory. */
+/** Decides whether a valid operation enters the log now, and otherwise names the cause. */
 final class AdmissionControl {
-    private static final long UPDATE_INTERVAL_NANOS = 5_000_000;
+    private static final long UPDATE_INTERVAL_NANOS = 2_000_000;
 
     /** A longer gap between updates is this gateway's own pause, which says nothing about the other nodes. */
     private static final long MAX_ELAPSED_NANOS = 150_000_000;
 
-    private static final int MAX_EXEMPT_DELAY_MILLIS = 2000;
-
-    /** The lag of a ledger above which its results are delayed. */
-    private static final int RESULT_DELAY_LAG_MILLIS = 400;
-
-    /** Adding the golden ratio modulo 1 spreads refusals more evenly than random numbers do. */
-    private static final double TICKET_STEP = 0.6180339887498949;
-
-    /** What admission knows about one ledger. */
-    private static final class LedgerGate {
-        final LoadShedder shedder;
-        final Reply.Failure unavailable;
-        final Reply.Failure lagging;
-        final Reply.Failure saturated;
-        boolean isAvailable = true;
-        boolean isSaturated;
-        long minLatencyNanos;
-        long[] saturatedAccounts = {};
-
-        LedgerGate(String code, LoadShedder shedder) {
-            this.shedder = shedder;
-            unavailable = new Reply.Failure(
-                    ErrorCode.LEDGER_UNAVAILABLE, "ledger " + code + " lacks a majority of working replicas");
-            lagging = createOverloaded("ledger " + code + " receives more operations than it can execute");
-            saturated = createOverloaded("ledger " + code + " has too many checks that wait for undecided transfers");
-        }
-
-        boolean refusesCheck(long account) {
-            return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0;
-        }
-    }
-
-    private static final Reply.Failure NO_LEADER =
-            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
-    private static final Reply.Failure LEADER_NOT_ACCEPTING =
-            new Reply.Failure(ErrorCode.SEQUENCER_UNAVAILABLE, "the sequencer leader takes no work; see its status");
-    private static final Reply.Failure NO_RELAY =
-            new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
-    private static final Reply.Failure SHUTTING_DOWN = createOverloaded("the gateway is shutting down");
-    private static final Reply.Failure SEQUENCER_LAGGING =
-            createOverloaded("the sequencer receives more operations than it can store");
-
+    private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
-    private final LedgerGate[] gates;
-    private final LoadShedder sequencerShedder;
-    private final Reply.Failure gatewayFull;
-    private final Reply.Failure connectionFull;
+    private final AdmissionWindow window;
+    private final UnreportedOpenings openings;
+    private final RefusalCause noLeader;
+    private final RefusalCause leaderNotAccepting;
+    private final RefusalCause noRelay;
+    private final RefusalCause shuttingDown;
+    private final RefusalCause sequencerBacklogged;
+    private final RefusalCause gatewayFull;
+    private final RefusalCause principalFull;
 
+    private LedgerGate[] gates = {};
+    private int gatewayCount;
     private long operationsInFlight;
-    private int busyConnectionCount;
-    private double ticket;
     private boolean isShuttingDown;
-    private boolean hasMinLatency;
-
     private long lastUpdateNanos;
+    private long serviceNanos;
     private long sequencerOutageNanos;
     private long relayOutageNanos;
     private long lastAppliedReportNanos;
-    private Reply.@Nullable Failure sequencerRefusal;
+    private boolean isSequencerSlow;
+    private @Nullable RefusalCause sequencerRefusal;
 
-    AdmissionControl(NodeRuntime runtime, GatewaySettings settings, SequencerClient sequencer, RelayViews relayViews) {
+    AdmissionControl(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            SequencerClient sequencer,
+            RelayViews relayViews,
+            AdmissionWindow window) {
+        this.runtime = runtime;
         this.settings = settings;
         this.sequencer = sequencer;
         this.relayViews = relayViews;
+        this.window = window;
+        openings = new UnreportedOpenings(sequencer);
         lastUpdateNanos = runtime.getNanoTime();
-        sequencerShedder = createShedder(runtime, "sequencer");
-        gates = runtime.getCluster().ledgers().stream()
-                .map(code -> new LedgerGate(code, createShedder(runtime, code)))
-                .toArray(LedgerGate[]::new);
         long limit = settings.maxOperationsInFlight();
-        gatewayFull = createOverloaded("the gateway has its limit of " + limit + " unanswered operations");
-        connectionFull = createOverloaded("the connection has its limit of " + limit / 2 + " unanswered operations");
+        noLeader = createCause("no_leader", ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
+        leaderNotAccepting = createCause(
+                "leader_not_accepting",
+                ErrorCode.SEQUENCER_UNAVAILABLE,
+                "the sequencer leader takes no work; see its status");
+        noRelay = createCause("no_relay", ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
+        shuttingDown = createCause("shutdown", ErrorCode.OVERLOADED, "the gateway is shutting down");
+        sequencerBacklogged = createCause(
+                        "sequencer_backlog",
+                        ErrorCode.OVERLOADED,
+                        "the sequencer receives more operations than it can store")
+                .allowWaiting();
+        gatewayFull = createCause(
+                "gateway_memory",
+                ErrorCode.OVERLOADED,
+                "the gateway has its limit of " + limit + " unanswered operations");
+        principalFull = createCause(
+                "principal_memory",
+                ErrorCode.OVERLOADED,
+                "the principal has its share of the gateway's " + limit + " unanswered operations");
         runtime.registerMetric(
                 "hexmoor_gateway_operations_in_flight",
                 "Admitted operations without a result",
                 () -> operationsInFlight);
+        onClusterChanged();
     }
 
-    /** Counts operation as in flight and returns null, or returns why it is refused. */
-    Reply.@Nullable Failure admitOperation(Submission submission, Operation operation) {
-        ClientConnection connection = submission.connection();
-        Reply.Failure refusal = checkGateway(connection);
-        if (refusal == null) {
-            refusal = checkLedgers(operation);
+    void onClusterChanged() {
+        gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
+        int previousCount = gates.length;
+        gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
+        for (int ledger = previousCount; ledger < gates.length; ledger++) {
+            var gate = new LedgerGate(runtime, ledger);
+            gate.costLimit = window.computeLimit(0);
+            gates[ledger] = gate;
+            runtime.registerMetric(
+                    "hexmoor_gateway_backlog_seconds",
+                    "The queueing delay of a ledger's fastest replica and its relay",
+                    () -> gate.load.backlogMillis() / 1e3,
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger));
         }
-        if (refusal == null) {
-            refusal = shedLoad(submission, operation);
-        }
-        if (refusal == null) {
-            operationsInFlight++;
-            busyConnectionCount += connection.operationsInFlight++ == 0 ? 1 : 0;
-        }
-        return refusal;
     }
 
-    /** Returns the refusal of a ledger of accounts whose operations are being shed, or null. */
-    Reply.@Nullable Failure findLaggingLedger(List<Request.AccountKey> accounts) {
+    /** Returns why operation cannot be admitted now, or null. */
+    @Nullable
+    RefusalCause checkOperation(ClientConnection connection, Operation operation) {
+        RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
+        if (cause == null && connection.fences != null) {
+            cause = connection.fences.findCause(operation);
+        }
+        if (cause == null) {
+            cause = checkMemory(connection.getUsage());
+        }
+        return cause != null ? cause : checkLoad(connection.getUsage(), operation);
+    }
+
+    /** Returns the cause to report for an operation that cannot wait any longer for cause to end. */
+    RefusalCause explainWait(RefusalCause cause) {
+        return sequencerOutageNanos > 0 ? getSequencerOutageCause() : cause;
+    }
+
+    /** Counts an operation that has passed {@link #checkOperation} as in flight. */
+    void admitOperation(Submission submission, Operation operation, int encodedBytes) {
+        changeOperationsInFlight(submission.connection(), 1);
+        window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
+        if (operation.type == Operation.OPEN_ACCOUNT) {
+            openings.addOpening();
+        }
+    }
+
+    /** Notes that every operation admitted so far has been passed to the sequencer client. */
+    void onChunkAppended() {
+        openings.onChunkAppended(runtime.getNanoTime());
+    }
+
+    /** Counts operationCount operations of submission as answered with their outcomes. */
+    void completeOperations(Submission submission, int operationCount) {
+        changeOperationsInFlight(submission.connection(), -operationCount);
+        window.completeOperations(submission.charge(), operationCount);
+    }
+
+    /** Counts an operation of submission as answered without an outcome. */
+    void abandonOperation(Submission submission) {
+        changeOperationsInFlight(submission.connection(), -1);
+    }
+
+    /** Returns the cause for a ledger of accounts whose backlog exceeds the target, or null. */
+    @Nullable
+    RefusalCause findBackloggedLedger(List<Request.AccountKey> accounts) {
         for (Request.AccountKey key : accounts) {
-            LoadShedder shedder = gates[key.ledger()].shedder;
-            if (shedder.getAdmittedFraction() < 1
-                    && (operationsInFlight >= settings.minOperationsInFlight()
-                            || shedder.getDelayMillis() >= MAX_EXEMPT_DELAY_MILLIS)) {
-                return gates[key.ledger()].lagging;
+            if (gates[key.ledger()].backlogMillis > settings.targetDelayMillis()) {
+                return gates[key.ledger()].backlogged;
             }
         }
         return null;
-    }
-
-    /** Returns whether refusal says that ledger is unavailable or overloaded. */
-    boolean isLedgerRefusal(int ledger, Reply.Failure refusal) {
-        return refusal.equals(gates[ledger].unavailable) || refusal.equals(gates[ledger].lagging);
-    }
-
-    boolean isSaturationRefusal(int ledger, Reply.Failure refusal) {
-        return refusal.equals(gates[ledger].saturated);
-    }
-
-    /** Returns whether {@link #getMinLatencyNanos} applies, and is positive for some ledger. */
-    boolean isDelayingResults() {
-        return hasMinLatency && !isShuttingDown;
-    }
-
-    /**
-     * Returns the least time from an operation's arrival to its result. The fastest replica answers, so a closed loop
-     * would otherwise outrun the second one, whose lag is the ledger's, until its exemption from shedding ends.
-     */
-    long getMinLatencyNanos(int ledger) {
-        return gates[ledger].minLatencyNanos;
-    }
-
-    /** Counts an admitted operation of connection as answered. */
-    void releaseOperation(ClientConnection connection) {
-        operationsInFlight--;
-        busyConnectionCount -= --connection.operationsInFlight == 0 ? 1 : 0;
     }
 
     long getOperationsInFlight() {
         return operationsInFlight;
     }
 
+    /** Returns a clock that stops while there is no leader or this gateway is paused, since that is no overload. */
+    long getServiceNanos() {
+        return serviceNanos;
+    }
+
     /** Returns the refusal for held operations once the sequencer's outage has outlasted an election, or null. */
-    Reply.@Nullable Failure getSequencerRefusal() {
+    @Nullable
+    RefusalCause getSequencerRefusal() {
         return sequencerRefusal;
     }
 
-    Reply.@Nullable Failure getShutdownRefusal() {
-        return isShuttingDown ? SHUTTING_DOWN : null;
+    @Nullable
+    RefusalCause getShutdownRefusal() {
+        return isShuttingDown ? shuttingDown : null;
     }
 
     void refuseAllOperations() {
         isShuttingDown = true;
     }
 
-    /** Returns one sentence for each cause for which operations are now refused. */
+    /** Returns one sentence for each fault for which operations are now refused. */
     List<String> describeProblems() {
-        var problems = new ArrayList<String>();
-        if (LEADER_NOT_ACCEPTING.equals(sequencerRefusal)) {
-            problems.add(LEADER_NOT_ACCEPTING.message());
-        }
-        if (sequencerShedder.getAdmittedFraction() < 1 && sequencer.isAcceptingChunks()) {
-            problems.add(SEQUENCER_LAGGING.message());
+        var causes = new ArrayList<RefusalCause>();
+        if (leaderNotAccepting.equals(sequencerRefusal)) {
+            causes.add(leaderNotAccepting);
         }
         for (LedgerGate gate : gates) {
             if (!gate.isAvailable) {
-                problems.add(gate.unavailable.message());
-            } else if (gate.isSaturated || gate.saturatedAccounts.length > 0) {
-                problems.add(gate.saturated.message());
-            } else if (gate.shedder.getAdmittedFraction() < 1) {
-                problems.add(gate.lagging.message());
+                causes.add(gate.unavailable);
+            } else if (gate.hasSaturation()) {
+                causes.add(gate.saturated);
+            } else if (gate.lagFactor == 0) {
+                causes.add(gate.lagging);
+            } else if (gate.load.freeAccountCount() <= 0) {
+                causes.add(gate.full);
             }
         }
-        return problems;
+        return causes.stream().map(cause -> cause.failure.message()).toList();
     }
 
     boolean isRelayOutage() {
         return relayOutageNanos > settings.outageHoldNanos();
     }
 
-    void doWork(long nowNanos) {
-        long elapsedNanos = Math.min(nowNanos - lastUpdateNanos, MAX_ELAPSED_NANOS);
+    /** Applies what the leader and the relays have reported since the last call. */
+    void applyReports() {
         if (sequencer.isAcceptingChunks()) {
             sequencerOutageNanos = 0;
             sequencerRefusal = null;
@@ -208,85 +213,101 @@ final class AdmissionControl {
         if (relayViews.getLastReportNanos() != lastAppliedReportNanos) {
             lastAppliedReportNanos = relayViews.getLastReportNanos();
             relayOutageNanos = 0;
-            applyLedgerViews();
+            for (int ledger = 0; ledger < gates.length; ledger++) {
+                gates[ledger].applyView(relayViews.getLedger(ledger));
+            }
         }
+    }
+
+    /** Advances the outage timers and the window. It must follow the admissions, so that it samples a refilled window. */
+    void doWork(long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastUpdateNanos, MAX_ELAPSED_NANOS);
         if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
             return;
         }
         lastUpdateNanos = nowNanos;
         relayOutageNanos += elapsedNanos;
-        if (!sequencer.isAcceptingChunks()) {
+        if (sequencer.isAcceptingChunks()) {
+            serviceNanos += elapsedNanos;
+        } else {
             sequencerOutageNanos += elapsedNanos;
             if (sequencerOutageNanos > settings.outageHoldNanos()) {
-                sequencerRefusal = sequencer.isLeaderKnown() ? LEADER_NOT_ACCEPTING : NO_LEADER;
+                sequencerRefusal = getSequencerOutageCause();
             }
         }
-        sequencerShedder.updateDelay(sequencer.getUnplacedAgeNanos(nowNanos) / 1e6, elapsedNanos);
-        for (int ledger = 0; ledger < gates.length; ledger++) {
-            gates[ledger].shedder.updateDelay(relayViews.getLedger(ledger).lagMillis(), elapsedNanos);
-            // A replica that falls far behind leaves its relay's feed, and then executes much more slowly.
-            if (operationsInFlight > settings.graceOperations()) {
-                gates[ledger].shedder.endGrace();
-            }
+        int maxBacklogMillis = 0;
+        long accountPosition = Long.MAX_VALUE;
+        for (LedgerGate gate : gates) {
+            maxBacklogMillis = Math.max(maxBacklogMillis, gate.backlogMillis);
+            accountPosition = Math.min(accountPosition, gate.load.accountPosition());
         }
+        isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
+                > settings.targetDelayMillis() + (long) maxBacklogMillis;
+        window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
+        for (LedgerGate gate : gates) {
+            gate.costLimit = gate.lagFactor * window.computeLimit(gate.backlogMillis);
+        }
+        openings.removeReported(accountPosition, nowNanos);
     }
 
-    private void applyLedgerViews() {
-        hasMinLatency = false;
-        for (int ledger = 0; ledger < gates.length; ledger++) {
-            ClusterHealth.Ledger view = relayViews.getLedger(ledger);
-            LedgerGate gate = gates[ledger];
-            gate.isAvailable = view.available();
-            gate.isSaturated = view.saturated();
-            int excessMillis = Math.min(view.lagMillis(), MAX_EXEMPT_DELAY_MILLIS) - RESULT_DELAY_LAG_MILLIS;
-            gate.minLatencyNanos =
-                    view.available() ? Math.max(0, excessMillis) * GatewaySettings.NANOS_PER_MILLI / 2 : 0;
-            hasMinLatency |= gate.minLatencyNanos > 0;
-            if (gate.saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
-                gate.saturatedAccounts = view.saturatedAccounts().stream()
-                        .mapToLong(Long::longValue)
-                        .sorted()
-                        .toArray();
-            }
-        }
-    }
-
-    private Reply.@Nullable Failure checkGateway(ClientConnection connection) {
-        if (isShuttingDown) {
-            return SHUTTING_DOWN;
-        }
+    private @Nullable RefusalCause checkAvailability(Operation operation) {
         if (sequencerRefusal != null) {
             return sequencerRefusal;
         }
         if (isRelayOutage()) {
-            return NO_RELAY;
+            return noRelay;
         }
-        if (sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes()) {
-            return getSequencerBacklogRefusal();
-        }
-        if (operationsInFlight >= settings.maxOperationsInFlight()) {
-            return gatewayFull;
-        }
-        return connection.operationsInFlight >= settings.maxOperationsInFlight() / 2 ? connectionFull : null;
-    }
-
-    private Reply.@Nullable Failure checkLedgers(Operation operation) {
-        boolean hasSaturation = false;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
             if (!gate.isAvailable) {
                 return gate.unavailable;
             }
-            hasSaturation |= gate.isSaturated || gate.saturatedAccounts.length > 0;
         }
-        return hasSaturation ? checkSaturation(operation) : null;
+        return null;
     }
 
-    /** Refuses only debits and conditions, the checks that wait; a credit may be what settles them. */
-    private Reply.@Nullable Failure checkSaturation(Operation operation) {
+    /** A principal may take half of what the others leave. */
+    private @Nullable RefusalCause checkMemory(PrincipalUsage principal) {
+        long freeCount = settings.maxOperationsInFlight() - operationsInFlight;
+        if (freeCount <= 0) {
+            return gatewayFull;
+        }
+        return principal.operationsInFlight >= freeCount ? principalFull : null;
+    }
+
+    private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation) {
+        LedgerGate tightest = gates[operation.participants[0]];
+        boolean hasSaturation = tightest.hasSaturation();
+        for (int index = 1; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            tightest = gate.costLimit < tightest.costLimit ? gate : tightest;
+            hasSaturation |= gate.hasSaturation();
+        }
+        RefusalCause cause = hasSaturation ? checkSaturation(operation) : null;
+        if (cause == null && operation.type == Operation.OPEN_ACCOUNT) {
+            cause = checkAccountCapacity(tightest);
+        }
+        if (cause != null) {
+            return cause;
+        }
+        if (tightest.lagFactor == 0) {
+            return tightest.lagging;
+        }
+        if (!window.hasRoom(principal, tightest.costLimit)) {
+            return isSequencerSlow ? sequencerBacklogged : tightest.backlogged;
+        }
+        return sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes() ? sequencerBacklogged : null;
+    }
+
+    /** Refuses only what would wait; a credit may be what settles the waiting checks. */
+    private @Nullable RefusalCause checkSaturation(Operation operation) {
+        if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesCheck(operation.account)) {
+            return gates[operation.ledger].saturated;
+        }
         for (int leg = 0; leg < operation.legCount; leg++) {
             LedgerGate gate = gates[operation.legLedgers[leg]];
-            if (operation.legAmounts[leg] < 0 && gate.refusesCheck(operation.legAccounts[leg])) {
+            long account = operation.legAccounts[leg];
+            if (operation.legAmounts[leg] < 0 ? gate.refusesCheck(account) : gate.refusesCredit(account)) {
                 return gate.saturated;
             }
         }
@@ -299,51 +320,26 @@ final class AdmissionControl {
         return null;
     }
 
-    private Reply.@Nullable Failure shedLoad(Submission submission, Operation operation) {
-        ticket += TICKET_STEP;
-        ticket -= ticket >= 1 ? 1 : 0;
-        if (isShed(sequencerShedder, submission)) {
-            return getSequencerBacklogRefusal();
+    /** Between reports each gateway uses an equal part of the free accounts, so together they do not exceed them. */
+    private @Nullable RefusalCause checkAccountCapacity(LedgerGate gate) {
+        long freeCount = gate.load.freeAccountCount();
+        if (freeCount <= 0) {
+            return gate.full;
         }
-        for (int index = 0; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
-            if (isShed(gate.shedder, submission)) {
-                return gate.lagging;
-            }
-        }
-        return null;
+        return lastAppliedReportNanos == 0 || openings.getCount() * gatewayCount >= freeCount ? gate.backlogged : null;
     }
 
-    private boolean isShed(LoadShedder shedder, Submission submission) {
-        if (ticket < shedder.getAdmittedFraction()) {
-            return false;
-        }
-        // Operations that timed out are still queued but no longer in flight, so a long delay allows no exemption.
-        if (shedder.getDelayMillis() >= Math.min(submission.timeoutMillis() / 2.0, MAX_EXEMPT_DELAY_MILLIS)) {
-            return true;
-        }
-        // A small backlog limits itself, and a connection with under half the mean share of a large one is not its
-        // cause.
-        return operationsInFlight >= settings.minOperationsInFlight()
-                && 2L * submission.connection().operationsInFlight * busyConnectionCount >= operationsInFlight;
+    private void changeOperationsInFlight(ClientConnection connection, int change) {
+        operationsInFlight += change;
+        connection.operationsInFlight += change;
+        connection.getUsage().operationsInFlight += change;
     }
 
-    private Reply.Failure getSequencerBacklogRefusal() {
-        return sequencerOutageNanos > 0 ? NO_LEADER : SEQUENCER_LAGGING;
+    private RefusalCause getSequencerOutageCause() {
+        return sequencer.isLeaderKnown() ? leaderNotAccepting : noLeader;
     }
 
-    private LoadShedder createShedder(NodeRuntime runtime, String stage) {
-        var shedder = new LoadShedder(settings.targetDelayMillis(), settings.overloadGraceNanos());
-        runtime.registerMetric(
-                "hexmoor_gateway_admitted_fraction",
-                "The fraction of operations that load shedding admits, by sequencer or ledger",
-                shedder::getAdmittedFraction,
-                "stage",
-                stage);
-        return shedder;
-    }
-
-    private static Reply.Failure createOverloaded(String message) {
-        return new Reply.Failure(ErrorCode.OVERLOADED, message);
+    private RefusalCause createCause(String name, ErrorCode code, String message) {
+        return new RefusalCause(runtime, name, code, message, RefusalCause.ALL_LEDGERS);
     }
 }

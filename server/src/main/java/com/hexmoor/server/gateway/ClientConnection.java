@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.runtime.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,12 +33,20 @@ final class ClientConnection {
     /** Results that wait for the next tick. */
     ResultFrame results = new ResultFrame();
 
+    int unsentOutcomeCount;
+    long firstOutcomeNanos;
+
     /** Replies to balance reads that wait for the next tick, each a frame with its length. */
     final ByteWriter replies = new ByteWriter(0);
 
     // Used only by FlushScheduler.
     boolean isFlushScheduled;
     long flushScheduledNanos;
+
+    // Used only by SubmissionQueues.
+    final ArrayDeque<QueuedFrame> queuedFrames = new ArrayDeque<>(1);
+    long queuedOperationCount;
+    boolean isSubmissionScheduled;
 
     int operationsInFlight;
 
@@ -52,6 +61,7 @@ final class ClientConnection {
     final long[] readPermits = new long[ReadPermits.Kind.values().length];
 
     private @Nullable Token token;
+    private @Nullable PrincipalUsage usage;
 
     ClientConnection(Link link) {
         this.link = link;
@@ -65,7 +75,8 @@ final class ClientConnection {
         return operationsInFlight > 0 || readPermits[ReadPermits.Kind.BALANCE_ITEMS.getIndex()] > 0;
     }
 
-    void markAuthenticated(Token validToken) {
+    void markAuthenticated(Token validToken, PrincipalUsage principalUsage) {
+        usage = principalUsage;
         token = validToken;
         state = State.OPEN;
     }
@@ -73,5 +84,10 @@ final class ClientConnection {
     /** Returns the token of a connection that has been authenticated. */
     Token getToken() {
         return Objects.requireNonNull(token, "connection is not authenticated");
+    }
+
+    /** Returns the usage of the principal of a connection that has been authenticated. */
+    PrincipalUsage getUsage() {
+        return Objects.requireNonNull(usage, "connection is not authenticated");
     }
 }

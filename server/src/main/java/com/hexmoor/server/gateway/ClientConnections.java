@@ -15,14 +15,10 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Keeps the clients' connections, authenticates them, and passes on the frames of the authenticated ones. */
 final class ClientConnections {
-    /** Receives a frame of an authenticated connection, after its type byte. */
-    @FunctionalInterface
-    interface FrameHandler {
-        void onFrame(ClientConnection connection, ByteReader frame);
-    }
 
     /** What a held frame costs beyond its bytes. */
     private static final int HELD_FRAME_OVERHEAD_BYTES = 64;
@@ -34,8 +30,9 @@ final class ClientConnections {
     private final SequencerClient sequencer;
     private final Timers timers;
     private final ClientOutput output;
-    private final FrameHandler submissionHandler;
-    private final FrameHandler requestHandler;
+    private final SubmissionQueues submissions;
+    private final RequestHandler requests;
+    private final Long2ObjectHashMap<PrincipalUsage> usageByPrincipal = new Long2ObjectHashMap<>();
     private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
     private long heldBytes;
 
@@ -45,15 +42,15 @@ final class ClientConnections {
             SequencerClient sequencer,
             Timers timers,
             ClientOutput output,
-            FrameHandler submissionHandler,
-            FrameHandler requestHandler) {
+            SubmissionQueues submissions,
+            RequestHandler requests) {
         this.runtime = runtime;
         this.settings = settings;
         this.sequencer = sequencer;
         this.timers = timers;
         this.output = output;
-        this.submissionHandler = submissionHandler;
-        this.requestHandler = requestHandler;
+        this.submissions = submissions;
+        this.requests = requests;
         runtime.registerMetric("hexmoor_gateway_connections", "Open client connections", connections::size);
     }
 
@@ -113,19 +110,12 @@ final class ClientConnections {
         }
         int type = frame.readByte();
         switch (type) {
-            case FrameType.SUBMIT -> submissionHandler.onFrame(connection, frame);
-            case FrameType.REQUEST -> requestHandler.onFrame(connection, frame);
+            case FrameType.SUBMIT -> submissions.onSubmit(connection, frame);
+            case FrameType.REQUEST -> requests.onRequest(connection, frame);
             case FrameType.PING -> output.sendPong(connection);
-            case FrameType.RESUME -> resumeSubmissions(connection);
+            case FrameType.RESUME -> submissions.onResume(connection);
             default -> throw new MalformedDataException("unexpected type=" + type);
         }
-    }
-
-    private void resumeSubmissions(ClientConnection connection) {
-        if (connection.fences != null) {
-            connection.fences.clearFences();
-        }
-        output.sendResumed(connection);
     }
 
     private void startAuthentication(ClientConnection connection, ByteReader frame) {
@@ -154,7 +144,8 @@ final class ClientConnections {
         if (token == null) {
             return false;
         }
-        connection.markAuthenticated(token);
+        connection.markAuthenticated(
+                token, usageByPrincipal.computeIfAbsent(token.principalNumber(), (long _) -> new PrincipalUsage()));
         Reply.TokenInfo info = TokenAdministration.describeToken(token);
         output.sendWelcome(
                 connection, new Welcome(runtime.getCluster().ledgers(), info.principal(), info.role(), info.scope()));

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.Welcome;
+import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /** Encodes everything that goes to clients, and collects results and small replies for one write. */
@@ -17,11 +18,10 @@ final class ClientOutput {
 
     private static final int MAX_RETAINED_BYTES = 16 << 10;
 
-    final DelayedResults delayedResults;
-
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final GatewayMetrics metrics;
+    private final Histogram replyDurations;
     private final Timers timers;
     private final BoundedSender sender;
     private final FlushScheduler flushes;
@@ -34,22 +34,24 @@ final class ClientOutput {
         this.timers = timers;
         metrics = new GatewayMetrics(runtime);
         sender = new BoundedSender(runtime, settings, metrics);
-        delayedResults = new DelayedResults(sender::sendFrame);
+        replyDurations = Histogram.forStage(runtime, "reply");
         flushes = new FlushScheduler(settings.tickNanos(), this::flushOutput);
     }
 
-    /** Sends an outcome at the next tick if dueNanos is 0, and otherwise at about dueNanos. */
-    void addOutcome(
-            ClientConnection connection,
-            long operationNumber,
-            int outcome,
-            long position,
-            long timeMillis,
-            long dueNanos) {
+    void addOutcome(ClientConnection connection, long operationNumber, int outcome, long position, long timeMillis) {
         metrics.countOutcome(outcome);
-        ResultFrame results =
-                dueNanos == 0 ? prepareResults(connection) : delayedResults.prepareResults(connection, dueNanos);
-        results.addOutcome(operationNumber, outcome, position, timeMillis);
+        if (connection.unsentOutcomeCount++ == 0) {
+            connection.firstOutcomeNanos = runtime.getNanoTime();
+        }
+        prepareResults(connection).addOutcome(operationNumber, outcome, position, timeMillis);
+    }
+
+    /** Refuses an operation, and sets the fence of cause if the client has asked for fences. */
+    void addRefusal(ClientConnection connection, long operationNumber, RefusalCause cause) {
+        if (connection.fences != null) {
+            connection.fences.addFence(cause);
+        }
+        addError(connection, operationNumber, cause.countRefusal());
     }
 
     void addError(ClientConnection connection, long operationNumber, Reply.Failure failure) {
@@ -91,7 +93,6 @@ final class ClientOutput {
             return;
         }
         metrics.countDisconnect(code);
-        delayedResults.sendResults(connection);
         flushOutput(connection);
         new Reply.Failure(code, message).encodeBody(out.clear().writeByte(FrameType.GOODBYE));
         sender.sendFrame(connection, out);
@@ -141,6 +142,9 @@ final class ClientOutput {
         if (results.isEmpty()) {
             return;
         }
+        replyDurations.recordDuration(
+                runtime.getNanoTime() - connection.firstOutcomeNanos, connection.unsentOutcomeCount);
+        connection.unsentOutcomeCount = 0;
         sender.sendFrame(connection, results.getFrame());
         if (results.getFrame().getLength() > MAX_RETAINED_BYTES) {
             connection.results = new ResultFrame();

@@ -2,7 +2,6 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.query.QueryService;
 import com.hexmoor.server.runtime.Link;
@@ -35,6 +34,7 @@ public final class GatewayNode implements Node {
     private final ClientOutput output;
     private final OutcomeTracker tracker;
     private final SubmissionHandler submissions;
+    private final SubmissionQueues queues;
     private final TokenLease tokenLease;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
@@ -51,11 +51,12 @@ public final class GatewayNode implements Node {
         var peerLinks = new PeerLinks(runtime);
         sequencer = new SequencerClient(runtime, peerLinks, session, events);
         relayViews = new RelayViews(runtime, peerLinks, session);
-        admission = new AdmissionControl(runtime, settings, sequencer, relayViews);
+        var window = new AdmissionWindow(runtime, settings);
+        admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         output = new ClientOutput(runtime, settings, timers);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
-        submissions =
-                new SubmissionHandler(runtime, settings, sequencer, new OrderedAdmission(admission), tracker, output);
+        submissions = new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, output);
+        queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers);
@@ -64,8 +65,7 @@ public final class GatewayNode implements Node {
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
                 runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
-        connections = new ClientConnections(
-                runtime, settings, sequencer, timers, output, submissions::onSubmit, requests::onRequest);
+        connections = new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests);
     }
 
     @Override
@@ -102,8 +102,9 @@ public final class GatewayNode implements Node {
     public long doWork(long nowNanos) {
         timers.runExpired(nowNanos);
         tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
+        admission.applyReports();
+        long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
         admission.doWork(nowNanos);
-        long deadlineNanos = submissions.doWork(nowNanos);
         refuseHeldOperations();
         deadlineNanos = Math.min(deadlineNanos, sequencer.doWork(nowNanos));
         relayViews.doWork(nowNanos, sequencer.getCommittedPosition());
@@ -111,8 +112,6 @@ public final class GatewayNode implements Node {
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, output.doWork(nowNanos));
-        long limitNanos = admission.isDelayingResults() ? nowNanos : Long.MAX_VALUE;
-        deadlineNanos = Math.min(deadlineNanos, output.delayedResults.sendDueResults(limitNanos));
         return Math.min(deadlineNanos, timers.getNextDeadline());
     }
 
@@ -132,6 +131,7 @@ public final class GatewayNode implements Node {
         }
         boolean isReady = problems.isEmpty();
         problems.addAll(admission.describeProblems());
+        problems.addAll(submissions.describeProblems());
         return new NodeStatus(isReady, false, positions.getKnownPosition(), List.of(), problems);
     }
 
@@ -144,14 +144,15 @@ public final class GatewayNode implements Node {
 
     private void drainWork(long deadlineNanos, Runnable onStopped) {
         long nowNanos = runtime.getNanoTime();
-        boolean isDrained = nowNanos >= deadlineNanos || (admission.getOperationsInFlight() == 0 && requests.isIdle());
+        boolean isDrained = nowNanos >= deadlineNanos
+                || (queues.isEmpty() && admission.getOperationsInFlight() == 0 && requests.isIdle());
         // One more interval after the last result lets the transport deliver it.
         timers.scheduleAt(
                 nowNanos + DRAIN_POLL_NANOS, isDrained ? onStopped : () -> drainWork(deadlineNanos, onStopped));
     }
 
     private void refuseHeldOperations() {
-        Reply.Failure refusal = admission.getSequencerRefusal();
+        RefusalCause refusal = admission.getSequencerRefusal();
         if (refusal != null) {
             submissions.refuseUnsentOperations(refusal);
         }

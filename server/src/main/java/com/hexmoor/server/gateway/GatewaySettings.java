@@ -13,14 +13,14 @@ import com.hexmoor.server.sequencer.SequencerClient;
  * @param tokenLeaseNanos how long reads rely on a token table that no sequencer confirms
  * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
  * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
- * @param targetDelayMillis the queueing delay that load shedding holds
- * @param overloadGraceNanos how long the delay must exceed its target before shedding starts
- * @param graceOperations the number of unanswered operations at which a ledger's grace ends early
- * @param minOperationsInFlight the number of unanswered operations below which nothing is shed
- * @param maxOperationsInFlight the limit on unanswered operations; one connection may use half
- * @param maxUnplacedBytes the limit on chunks that wait for the sequencer
- * @param maxBalanceItems the limit on accounts in unanswered balance reads; one connection may use half
- * @param maxQueries the limit on other unanswered requests; one connection may use half
+ * @param targetDelayMillis the backlog of a ledger that the admission window holds
+ * @param overloadGraceNanos how long operations wait for the window before their principal counts as overloading
+ * @param graceOperations the number of a principal's waiting operations at which that grace period ends early
+ * @param minOperationsInFlight the waiting operations that are no overload; the initial window is an eighth of it
+ * @param maxOperationsInFlight the limit on admitted and unanswered operations
+ * @param maxUnplacedBytes the limit on chunks that wait for the sequencer, and on frames that wait for the window
+ * @param maxBalanceItems the limit on accounts in unanswered balance reads
+ * @param maxQueries the limit on other unanswered requests
  * @param maxClientQueuedBytes the unread output at which a connection is closed
  * @param maxBufferedBytes the limit on all clients' unread output, and on input that awaits authentication
  */
@@ -57,10 +57,12 @@ record GatewaySettings(
                 settings.getLong("gateway_token_lease_millis", 60_000) * NANOS_PER_MILLI,
                 settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,
                 settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
-                settings.getInt("gateway_target_delay_millis", 50),
+                settings.getInt(
+                        "gateway_target_delay_millis",
+                        20 + runtime.getCluster().nodes().size() / 4),
                 settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
-                settings.getInt("gateway_grace_operations", Math.max(20_000, 150_000 / gatewayCount)),
-                settings.getInt("gateway_min_operations_in_flight", Math.max(10_000, 30_000 / gatewayCount)),
+                settings.getInt("gateway_grace_operations", Math.max(200_000, 600_000 / gatewayCount)),
+                settings.getInt("gateway_min_operations_in_flight", Math.max(16_000, 48_000 / gatewayCount)),
                 settings.getLong("gateway_max_operations_in_flight", Math.min(memoryBytes / 512, 4_000_000)),
                 settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
                 settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),

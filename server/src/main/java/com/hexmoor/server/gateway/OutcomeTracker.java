@@ -123,9 +123,8 @@ final class OutcomeTracker {
             return;
         }
         Submission submission = chunk.removeEntry(index);
-        admission.releaseOperation(submission.connection());
-        long dueNanos = admission.isDelayingResults() ? computeDueNanos(chunk, index, submission) : 0;
-        latencies.recordDuration(Math.max(nowNanos, dueNanos) - submission.arrivalNanos(), 1);
+        admission.completeOperations(submission, 1);
+        latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
         outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
         boolean isDuplicate = Outcome.isDuplicate(outcome);
         output.addOutcome(
@@ -133,24 +132,22 @@ final class OutcomeTracker {
                 submission.firstOperationNumber() + chunk.getItemIndex(index),
                 outcome,
                 isDuplicate ? originalPosition : position,
-                isDuplicate ? originalTimeMillis : chunk.timeMillis,
-                dueNanos > nowNanos ? dueNanos : 0);
+                isDuplicate ? originalTimeMillis : chunk.timeMillis);
     }
 
     /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */
-    void refuseUnsentChunks(long lastSentSequenceNumber, Reply.Failure refusal) {
+    void refuseUnsentChunks(long lastSentSequenceNumber, RefusalCause cause) {
         Map<Long, TrackedChunk> unsentChunks = unplacedChunks.tailMap(lastSentSequenceNumber, false);
         for (TrackedChunk chunk : unsentChunks.values()) {
             for (int index = 0; index < chunk.getEntryCount(); index++) {
-                Submission submission = chunk.getSubmission(index);
-                if (submission == null) {
-                    continue;
+                if (chunk.getSubmission(index) != null) {
+                    Submission submission = chunk.removeEntry(index);
+                    admission.abandonOperation(submission);
+                    output.addRefusal(
+                            submission.connection(),
+                            submission.firstOperationNumber() + chunk.getItemIndex(index),
+                            cause);
                 }
-                RefusalFences fences = submission.connection().fences;
-                if (fences != null) {
-                    fences.fenceAllLedgers(refusal);
-                }
-                failEntry(chunk, index, refusal);
             }
         }
         unsentChunks.clear();
@@ -167,16 +164,6 @@ final class OutcomeTracker {
             fetcher.sendRequests();
         }
         return nextSweepNanos;
-    }
-
-    /** Returns the earliest time at which to send an entry's outcome. */
-    private long computeDueNanos(TrackedChunk chunk, int index, Submission submission) {
-        long latencyNanos = 0;
-        for (int rank = 0; rank < TrackedChunk.MAX_LEDGERS; rank++) {
-            latencyNanos = Math.max(latencyNanos, admission.getMinLatencyNanos(chunk.getLedger(index, rank)));
-        }
-        return submission.arrivalNanos()
-                + Math.min(latencyNanos, submission.timeoutMillis() * GatewaySettings.NANOS_PER_MILLI / 4);
     }
 
     /** Runs chunk's timers, and returns whether it is answered. */
@@ -228,7 +215,7 @@ final class OutcomeTracker {
 
     private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
         Submission submission = chunk.removeEntry(index);
-        admission.releaseOperation(submission.connection());
+        admission.abandonOperation(submission);
         output.addError(
                 submission.connection(), submission.firstOperationNumber() + chunk.getItemIndex(index), failure);
     }

@@ -1,7 +1,6 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.Locale;
@@ -20,14 +19,19 @@ final class ReadPermits {
         }
     }
 
-    private static final int OVERLOAD_DIVISOR = 64;
+    private static final int OVERLOAD_DIVISOR = 32;
 
     private final long[] limits;
+    private final RefusalCause[] causes = new RefusalCause[Kind.values().length];
     private final long[] used = new long[Kind.values().length];
 
     ReadPermits(NodeRuntime runtime, GatewaySettings settings) {
         limits = new long[] {settings.maxBalanceItems(), settings.maxQueries()};
         for (Kind kind : Kind.values()) {
+            String message = "the connection or its principal has its share of the gateway's " + limits[kind.getIndex()]
+                    + " unanswered " + getName(kind);
+            causes[kind.getIndex()] =
+                    new RefusalCause(runtime, getName(kind), ErrorCode.OVERLOADED, message, RefusalCause.NO_FENCE);
             runtime.registerMetric(
                     "hexmoor_gateway_reads_in_flight",
                     "Permits held by unanswered requests",
@@ -38,15 +42,17 @@ final class ReadPermits {
     }
 
     /** Takes permitCount permits and returns null, or returns the refusal. */
-    Reply.@Nullable Failure acquirePermits(ClientConnection connection, Kind kind, int permitCount) {
+    @Nullable
+    RefusalCause acquirePermits(ClientConnection connection, Kind kind, int permitCount) {
         int index = kind.getIndex();
-        // A connection may take half of what the others leave, so some permits stay free for a new one.
+        long[] principalPermits = connection.getUsage().readPermits;
+        // Of what the others leave, a connection may take half and a principal three quarters.
         long available = limits[index] - used[index];
-        if (connection.readPermits[index] + permitCount > available) {
-            String message = "too many unanswered " + getName(kind) + ": " + connection.readPermits[index]
-                    + " on the connection, and " + used[index] + " of " + limits[index] + " on the gateway";
-            return new Reply.Failure(ErrorCode.OVERLOADED, message);
+        if (connection.readPermits[index] + permitCount > available
+                || principalPermits[index] > 3 * (available - permitCount)) {
+            return causes[index];
         }
+        principalPermits[index] += permitCount;
         used[index] += permitCount;
         connection.readPermits[index] += permitCount;
         return null;
@@ -54,13 +60,14 @@ final class ReadPermits {
 
     void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
         used[kind.getIndex()] -= permitCount;
+        connection.getUsage().readPermits[kind.getIndex()] -= permitCount;
         connection.readPermits[kind.getIndex()] -= permitCount;
     }
 
-    /** Returns whether balance reads hold more permits than they may while their ledger sheds operations. */
+    /** Returns whether a principal's balance reads hold more permits than they may on a backlogged ledger. */
     boolean exceedsOverloadShare(ClientConnection connection) {
         int index = Kind.BALANCE_ITEMS.getIndex();
-        return connection.readPermits[index] > 0 && used[index] > limits[index] / OVERLOAD_DIVISOR;
+        return connection.getUsage().readPermits[index] > limits[index] / OVERLOAD_DIVISOR;
     }
 
     boolean isIdle() {

@@ -1,39 +1,36 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.frame.Reply;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The refusals that one connection's later operations get too, so that none overtakes an operation that is retried. */
+/**
+ * The refusals that one connection's later operations get too, so that none overtakes an operation that is retried. A
+ * refusal fences only its cause, so an operation that avoids an unavailable or overloaded ledger is not refused for it.
+ */
 final class RefusalFences {
-    private Reply.@Nullable Failure gatewayRefusal;
-    private @Nullable Int2ObjectHashMap<Reply.Failure> refusalsByLedger;
+    private final Int2ObjectHashMap<RefusalCause> causesByLedger = new Int2ObjectHashMap<>();
 
-    void fenceAllLedgers(Reply.Failure refusal) {
-        gatewayRefusal = refusal;
+    void addFence(RefusalCause cause) {
+        if (cause.fencedLedger != RefusalCause.NO_FENCE) {
+            causesByLedger.put(cause.fencedLedger, cause);
+        }
     }
 
-    void fenceLedger(int ledger, Reply.Failure refusal) {
-        if (refusalsByLedger == null) {
-            refusalsByLedger = new Int2ObjectHashMap<>();
+    /** Returns the cause of a fence that covers operation, or null. */
+    @Nullable
+    RefusalCause findCause(Operation operation) {
+        if (causesByLedger.isEmpty()) {
+            return null;
         }
-        refusalsByLedger.put(ledger, refusal);
-    }
-
-    /** Returns the refusal of a fence that covers operation, or null. */
-    Reply.@Nullable Failure findRefusal(Operation operation) {
-        Reply.Failure refusal = gatewayRefusal;
-        for (int index = 0;
-                refusal == null && refusalsByLedger != null && index < operation.participantCount;
-                index++) {
-            refusal = refusalsByLedger.get(operation.participants[index]);
+        RefusalCause cause = causesByLedger.get(RefusalCause.ALL_LEDGERS);
+        for (int index = 0; cause == null && index < operation.participantCount; index++) {
+            cause = causesByLedger.get(operation.participants[index]);
         }
-        return refusal;
+        return cause;
     }
 
     void clearFences() {
-        gatewayRefusal = null;
-        refusalsByLedger = null;
+        causesByLedger.clear();
     }
 }

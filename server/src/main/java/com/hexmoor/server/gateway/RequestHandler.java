@@ -8,14 +8,12 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.auth.AccessPolicy;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Validates, authorizes and admits REQUEST frames, and routes each to the component that answers it. */
 final class RequestHandler {
     /** A request's fixed cost in memory, counted in balance items. */
     private static final int REQUEST_OVERHEAD_ITEMS = 3;
-
-    private static final Reply.Failure BACKLOGGED =
-            new Reply.Failure(ErrorCode.OVERLOADED, "the connection has not read its earlier replies");
 
     private final NodeRuntime runtime;
     private final Timers timers;
@@ -28,6 +26,7 @@ final class RequestHandler {
     private final RequestValidator validator;
     private final AccessPolicy policy;
     private final ReadPermits permits;
+    private final RefusalCause unreadReplies;
 
     RequestHandler(
             NodeRuntime runtime,
@@ -50,6 +49,12 @@ final class RequestHandler {
         validator = new RequestValidator(runtime.getCluster().ledgers().size());
         policy = new AccessPolicy(runtime.getCluster().ledgers());
         permits = new ReadPermits(runtime, settings);
+        unreadReplies = new RefusalCause(
+                runtime,
+                "unread_replies",
+                ErrorCode.OVERLOADED,
+                "the connection has not read its earlier replies",
+                RefusalCause.NO_FENCE);
     }
 
     boolean isIdle() {
@@ -76,18 +81,8 @@ final class RequestHandler {
             refusal = policy.checkRequest(connection.getToken(), request);
         }
         if (refusal == null) {
-            // Continuous reads would otherwise keep a stopping gateway from ever draining.
-            refusal = admission.getShutdownRefusal();
-        }
-        if (refusal == null
-                && request instanceof Request.ReadBalances read
-                && permits.exceedsOverloadShare(connection)) {
-            refusal = admission.findLaggingLedger(read.accounts());
-        }
-        if (refusal == null) {
-            refusal = output.isBacklogged(connection)
-                    ? BACKLOGGED
-                    : permits.acquirePermits(connection, kind, permitCount);
+            RefusalCause cause = admitRequest(connection, request, kind, permitCount);
+            refusal = cause == null ? null : cause.countRefusal();
         }
         if (refusal != null) {
             output.sendReply(connection, requestId, refusal);
@@ -98,6 +93,20 @@ final class RequestHandler {
             output.sendReply(connection, requestId, reply);
         });
         routeRequest(call, request);
+    }
+
+    /** Takes the request's permits and returns null, or returns why it is refused. */
+    private @Nullable RefusalCause admitRequest(
+            ClientConnection connection, Request request, ReadPermits.Kind kind, int permitCount) {
+        // Continuous reads would otherwise keep a stopping gateway from ever draining.
+        RefusalCause cause = admission.getShutdownRefusal();
+        if (cause == null && request instanceof Request.ReadBalances read && permits.exceedsOverloadShare(connection)) {
+            cause = admission.findBackloggedLedger(read.accounts());
+        }
+        if (cause == null && output.isBacklogged(connection)) {
+            cause = unreadReplies;
+        }
+        return cause != null ? cause : permits.acquirePermits(connection, kind, permitCount);
     }
 
     /** A query costs one permit, and one more for roughly every 50 KB of memory that its page may take. */

@@ -2,8 +2,13 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.frame.FrameLimits;
 
-/** What the operations of one SUBMIT frame share. */
-record Submission(ClientConnection connection, long firstOperationNumber, long arrivalNanos, int timeoutMillis) {
+/** What the operations of one SUBMIT frame that were admitted together share. */
+record Submission(
+        ClientConnection connection,
+        long firstOperationNumber,
+        long arrivalNanos,
+        int timeoutMillis,
+        AdmissionWindow.Charge charge) {
     /** Returns the deadline of a frame that arrived at arrivalNanos. */
     static long computeDeadline(long arrivalNanos, int timeoutMillis) {
         return arrivalNanos + Math.min(timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;

@@ -6,13 +6,15 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.SubmitFrame;
 import com.hexmoor.server.auth.AccessPolicy;
 import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes, validates, authorizes and admits the operations of SUBMIT frames, and packs them into chunks in order. */
@@ -20,13 +22,17 @@ final class SubmissionHandler {
     /** A record's length prefix, principal and operation. */
     private static final int MAX_RECORD_BYTES = 2 + 10 + OperationCodec.MAX_ENCODED_BYTES;
 
+    private static final long OVERLOAD_STATUS_NANOS = 1_000_000_000;
+
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
     private final OperationValidator validator;
     private final AccessPolicy policy;
-    private final OrderedAdmission admission;
+    private final AdmissionControl admission;
+    private final AdmissionWindow window;
     private final OutcomeTracker tracker;
     private final ClientOutput output;
+    private final Histogram gatewayDurations;
     private final Tick tick;
     private final int fullChunkBytes;
 
@@ -35,42 +41,104 @@ final class SubmissionHandler {
     private final ByteWriter records = new ByteWriter();
     private final TrackedChunk.Builder openChunk = new TrackedChunk.Builder();
 
+    /** The open chunk's operations, as pairs of an arrival time and a count. */
+    private final LongArrayList arrivals = new LongArrayList();
+
+    private @Nullable RefusalCause overloadCause;
+    private long overloadNanos;
+
     SubmissionHandler(
             NodeRuntime runtime,
             GatewaySettings settings,
             SequencerClient sequencer,
-            OrderedAdmission admission,
+            AdmissionControl admission,
+            AdmissionWindow window,
             OutcomeTracker tracker,
             ClientOutput output) {
         this.runtime = runtime;
         this.sequencer = sequencer;
         this.admission = admission;
+        this.window = window;
         this.tracker = tracker;
         this.output = output;
         validator = new OperationValidator(runtime.getCluster().ledgers());
         policy = new AccessPolicy(runtime.getCluster().ledgers());
+        gatewayDurations = Histogram.forStage(runtime, "gateway");
         tick = new Tick(settings.tickNanos(), this::appendChunk);
         fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
     }
 
-    /** Handles a SUBMIT frame after its type byte. A frame with broken framing has no effect. */
-    void onSubmit(ClientConnection connection, ByteReader frame) {
-        long firstNumber = frame.readVarint();
-        int timeoutMillis = frame.readVarintAsInt();
-        checkFraming(frame, firstNumber);
-        var submission = new Submission(connection, firstNumber, runtime.getNanoTime(), timeoutMillis);
+    /**
+     * Admits or refuses up to maxCount items of frame. If mayWait, it stops at one for which the window has no room.
+     *
+     * @return whether it refused such an item
+     */
+    boolean handleItems(ClientConnection connection, QueuedFrame frame, int maxCount, boolean mayWait, long nowNanos) {
+        var submission = new Submission(
+                connection,
+                frame.firstOperationNumber,
+                frame.arrivalNanos,
+                frame.timeoutMillis,
+                window.openCharge(connection.getUsage(), nowNanos));
         Token token = connection.getToken();
-        for (int itemIndex = 0; frame.hasRemaining(); itemIndex++) {
-            int length = frame.readCount();
-            item.wrap(frame.getArray(), frame.skip(length), length);
-            Reply.Failure refusal = checkOperation(submission, token);
-            if (refusal == null) {
-                addRecord(submission, itemIndex, token.principalNumber());
-            } else {
-                output.addError(connection, firstNumber + itemIndex, refusal);
+        ByteReader items = frame.items;
+        int admittedCount = 0;
+        boolean hasOverflowed = false;
+        for (int endIndex = Math.min(frame.itemCount, frame.nextItemIndex + maxCount);
+                frame.nextItemIndex < endIndex;
+                frame.nextItemIndex++) {
+            int offset = items.getOffset();
+            int remainingBytes = items.getRemaining();
+            int length = items.readCount();
+            item.wrap(items.getArray(), items.skip(length), length);
+            Reply.Failure defect = checkOperation(token);
+            if (defect != null) {
+                output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
+                continue;
             }
+            RefusalCause cause = admission.checkOperation(connection, operation);
+            if (cause == null) {
+                admission.admitOperation(submission, operation, length);
+                addRecord(submission, frame.nextItemIndex, token.principalNumber());
+                admittedCount++;
+                continue;
+            }
+            if (cause.allowsWaiting()) {
+                // A fence lasts until RESUME, which is behind this item.
+                if (mayWait && (connection.fences == null || connection.fences.findCause(operation) == null)) {
+                    items.wrap(items.getArray(), offset, remainingBytes);
+                    break;
+                }
+                cause = admission.explainWait(cause);
+                overloadCause = cause;
+                overloadNanos = nowNanos;
+                hasOverflowed = true;
+            }
+            output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex, cause);
+        }
+        if (admittedCount > 0) {
+            arrivals.addLong(frame.arrivalNanos);
+            arrivals.addLong(admittedCount);
         }
         output.flushLargeResults(connection);
+        return hasOverflowed;
+    }
+
+    /** Refuses the remaining items of frame without decoding them. */
+    void refuseItems(ClientConnection connection, QueuedFrame frame, RefusalCause cause) {
+        overloadCause = cause;
+        overloadNanos = runtime.getNanoTime();
+        while (frame.getRemainingCount() > 0) {
+            output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex++, cause);
+        }
+        output.flushLargeResults(connection);
+    }
+
+    /** Returns the reason for which a queue overflowed in the last second, if one did. */
+    List<String> describeProblems() {
+        return overloadCause != null && runtime.getNanoTime() - overloadNanos < OVERLOAD_STATUS_NANOS
+                ? List.of(overloadCause.failure.message())
+                : List.of();
     }
 
     long doWork(long nowNanos) {
@@ -78,7 +146,7 @@ final class SubmissionHandler {
     }
 
     /** Refuses every admitted operation that no leader has been sent, so that none of them overtakes another. */
-    void refuseUnsentOperations(Reply.Failure refusal) {
+    void refuseUnsentOperations(RefusalCause refusal) {
         if (!records.isEmpty()) {
             appendChunk();
         }
@@ -86,28 +154,12 @@ final class SubmissionHandler {
         tracker.refuseUnsentChunks(sequencer.getLastSentSequenceNumber(), refusal);
     }
 
-    private void checkFraming(ByteReader frame, long firstNumber) {
-        if (firstNumber < 0 || firstNumber >= SubmitFrame.MAX_OPERATION_NUMBER) {
-            throw new MalformedDataException("operation number=" + firstNumber + " is outside [0, 2^60)");
-        }
-        item.wrap(frame.getArray(), frame.getOffset(), frame.getRemaining());
-        for (int itemCount = 0; item.hasRemaining(); itemCount++) {
-            if (itemCount == FrameLimits.MAX_ITEMS) {
-                throw new MalformedDataException("a submission has at most " + FrameLimits.MAX_ITEMS + " operations");
-            }
-            item.skip(item.readCount());
-        }
-    }
-
-    private Reply.@Nullable Failure checkOperation(Submission submission, Token token) {
+    private Reply.@Nullable Failure checkOperation(Token token) {
         Reply.Failure refusal = decodeOperation();
         if (refusal == null) {
             refusal = validator.findDefect(operation);
         }
-        if (refusal == null) {
-            refusal = policy.checkOperation(token, operation);
-        }
-        return refusal != null ? refusal : admission.admitOperation(submission, operation);
+        return refusal != null ? refusal : policy.checkOperation(token, operation);
     }
 
     private Reply.@Nullable Failure decodeOperation() {
@@ -137,5 +189,11 @@ final class SubmissionHandler {
                 sequencer.appendChunk(openChunk.getOperationCount(), records.getArray(), 0, records.getLength());
         tracker.addChunk(openChunk.buildChunk(sequenceNumber));
         records.clear();
+        admission.onChunkAppended();
+        long nowNanos = runtime.getNanoTime();
+        for (int index = 0; index < arrivals.size(); index += 2) {
+            gatewayDurations.recordDuration(nowNanos - arrivals.getLong(index), arrivals.getLong(index + 1));
+        }
+        arrivals.clear();
     }
 }

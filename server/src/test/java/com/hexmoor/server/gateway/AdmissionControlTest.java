@@ -6,8 +6,10 @@ import static com.hexmoor.server.gateway.Operations.createOpening;
 import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -16,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,10 +110,10 @@ class AdmissionControlTest {
 
     @Test
     void overloadLimitsBalanceReadsOfTheLaggingLedgerOnly() {
-        sendLoad(2 * CAPACITY, 1500);
+        reportUsdDelays(200, 200);
         client.sendRequest(
                 100,
-                Operations.createBalanceRead(0, USD, LongStream.range(0, 1000).toArray()));
+                Operations.createBalanceRead(0, USD, LongStream.range(0, 2000).toArray()));
         long lagging = client.sendRequest(100, Operations.createBalanceRead(0, USD, 1));
         long healthy = client.sendRequest(100, Operations.createBalanceRead(0, EUR, 1));
 
@@ -120,22 +124,85 @@ class AdmissionControlTest {
     }
 
     @Test
-    void laggingSecondReplicaDelaysResultsOfItsLedgerUntilItRecovers() {
-        var lagging = new ClusterHealth.Ledger(true, 1400, false, List.of(), List.of());
-        fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, lagging));
-        fixture.runForMillis(2000);
+    void laggingSecondReplicaSlowsAClosedLoopWithoutRefusals() {
+        int fullCount = runClosedLoop(100, 1000);
+        reportUsdDelays(1400, 0);
 
-        List<FrameClient.Result> results =
-                client.submitOperations(createTransfer(1, USD, 1, 2, 1), createTransfer(2, EUR, 1, 2, 1));
-        assertThat(results).allMatch(result -> result.code() == null);
-        assertThat(results.get(0).latencyNanos() / Scheduler.MILLISECOND).isBetween(500L, 550L);
-        assertThat(results.get(1).latencyNanos() / Scheduler.MILLISECOND).isLessThan(50);
+        assertThat(fullCount).isGreaterThan(1000 * CAPACITY * 9 / 10);
+        assertThat(runClosedLoop(100, 2000)).isBetween(1, fullCount);
+        assertThat(findResults(null)).hasSameSizeAs(client.results.values());
+    }
 
-        long number = client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(3, USD, 1, 2, 1));
-        fixture.runForMillis(50);
-        fixture.relays.forEach(relay -> relay.healthOverrides.clear());
-        assertThat(client.waitForResult(number).latencyNanos() / Scheduler.MILLISECOND)
-                .isBetween(50L, 250L);
+    @Test
+    void ledgerWhoseReplicasAllReportButDoNotExecuteIsUnavailable() {
+        reportUsdDelays(5000, 5000);
+
+        assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).code())
+                .isEqualTo(ErrorCode.LEDGER_UNAVAILABLE);
+    }
+
+    @Test
+    void idChecksThatWaitForTheArchiveDoNotLimitOtherOperations() {
+        reportUsdDelays(0, 60_000);
+
+        assertThat(runClosedLoop(100, 1000)).isGreaterThan(1000 * CAPACITY * 9 / 10);
+    }
+
+    @Test
+    void floodOnManyConnectionsNeitherRefusesNorDelaysAnotherPrincipal() {
+        String secret = fixture.createToken("noisy", TokenRole.TRANSFER).secret();
+        List<FrameClient> noisy = Stream.generate(() -> fixture.connectClient(0, secret))
+                .limit(3 * CAPACITY)
+                .toList();
+        for (int millis = 0; millis < 3000; millis++) {
+            noisy.forEach(sender -> sender.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 1)));
+            sendLoad(CAPACITY / 5, 1);
+        }
+        client.waitForAllResults();
+
+        assertThat(client.results.values())
+                .allMatch(result -> result.code() == null && result.latencyNanos() < 50 * Scheduler.MILLISECOND);
+        assertThat(noisy.getFirst().results.values()).anyMatch(result -> result.code() == ErrorCode.OVERLOADED);
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_refusals_total"))
+                .isPositive();
+    }
+
+    @Test
+    void twoFloodsShareTheCostAndNotTheOperationCount() {
+        FrameClient wide = fixture.connectWithNewToken("wide", TokenRole.TRANSFER);
+        Operation tenLegs = createTransfer(1, USD, 1, 2, 1);
+        IntStream.range(0, 4).forEach(_ -> tenLegs.addLeg(USD, 3, -1).addLeg(USD, 4, 1));
+        for (int millis = 0; millis < 2000; millis++) {
+            wide.sendItems(FrameClient.TIMEOUT_MILLIS, Collections.nCopies(CAPACITY, Operations.encode(tenLegs)));
+            sendLoad(CAPACITY, 1);
+        }
+
+        long wideCount = wide.results.values().stream()
+                .filter(result -> result.code() == null)
+                .count();
+        assertThat((double) findResults(null).size() / wideCount).isBetween(4.0, 6.0);
+    }
+
+    @Test
+    void openingsThroughAllGatewaysStopAtTheReportedCapacity() {
+        fixture.relays.forEach(relay -> relay.accountCapacity = 500);
+        fixture.runForMillis(100);
+        List<FrameClient> clients = List.of(client, fixture.connectClient(1, GatewayFixture.ADMIN_SECRET));
+        List<byte[]> openings = Collections.nCopies(1000, Operations.encode(createOpening(USD, 1, 0)));
+        clients.forEach(sender -> sender.sendItems(FrameClient.TIMEOUT_MILLIS, openings));
+        clients.forEach(FrameClient::waitForAllResults);
+
+        List<FrameClient.Result> results = clients.stream()
+                .flatMap(sender -> sender.results.values().stream())
+                .toList();
+        assertThat(results).extracting(FrameClient.Result::code).containsOnly(null, ErrorCode.FORBIDDEN);
+        assertThat(results.stream()
+                        .mapToLong(FrameClient.Result::position)
+                        .max()
+                        .orElseThrow())
+                .isBetween(500L, 502L);
+        assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).code())
+                .isNull();
     }
 
     @Test
@@ -160,7 +227,7 @@ class AdmissionControlTest {
     @Test
     void saturationRefusesOnlyDebitsAndConditions() {
         for (ScriptedRelay relay : fixture.relays) {
-            relay.healthOverrides.put(USD, new ClusterHealth.Ledger(true, 0, false, List.of(9L, 5L), List.of()));
+            relay.healthOverrides.put(USD, new ClusterHealth.Ledger(true, 0, false, List.of(9L, 5L, ~7L), List.of()));
             relay.healthOverrides.put(EUR, new ClusterHealth.Ledger(true, 0, true, List.of(), List.of()));
         }
         fixture.runForMillis(200);
@@ -168,6 +235,7 @@ class AdmissionControlTest {
         assertThat(client.submitOperations(
                         createTransfer(1, USD, 5, 2, 1),
                         createTransfer(2, USD, 1, 2, 1).addCondition(USD, 9, 0, 1),
+                        createTransfer(5, USD, 1, 7, 1),
                         createTransfer(3, EUR, 1, 2, 1)))
                 .allMatch(result -> result.code() == ErrorCode.OVERLOADED);
         assertThat(client.submitOperations(createTransfer(4, USD, 1, 5, 1), createOpening(EUR, 1, 0)))
@@ -175,21 +243,29 @@ class AdmissionControlTest {
     }
 
     @Test
-    void oneConnectionCannotTakeAllTrackingMemory() {
-        fixture.relays.forEach(relay -> relay.nanosPerOperation = Scheduler.SECOND);
-        sendLoad(10_000, 4);
-        client.waitUntil(() -> client.results.size() == 10_000);
-        assertThat(client.results.values()).allMatch(result -> result.message().contains("limit of 30000"));
+    void onePrincipalCannotTakeAllTrackingMemory() {
+        var small = GatewayFixture.startWithScriptedRelays(Map.of("gateway_max_operations_in_flight", "600"));
+        FrameClient other = small.connectWithNewToken("other", TokenRole.TRANSFER);
+        small.relays.forEach(relay -> relay.nanosPerOperation = Scheduler.SECOND);
+        small.admin.sendItems(
+                FrameClient.TIMEOUT_MILLIS,
+                Collections.nCopies(400, Operations.encode(createTransfer(1, USD, 1, 2, 1))));
+        small.admin.waitUntil(() -> small.admin.results.size() == 100);
 
-        FrameClient other = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
+        assertThat(small.admin.results.values())
+                .allMatch(result -> result.message().contains("share of the gateway's 600"));
+        assertThat(small.connectClient(0, GatewayFixture.ADMIN_SECRET)
+                        .submitOperation(createTransfer(1, USD, 1, 2, 1))
+                        .code())
+                .isEqualTo(ErrorCode.OVERLOADED);
         assertThat(other.waitForResult(other.sendOperations(50, createTransfer(1, USD, 1, 2, 1)))
                         .code())
-                .as("the other connection's operation is admitted")
+                .as("the other principal's operation is admitted")
                 .isEqualTo(ErrorCode.TIMEOUT);
 
-        client.link.close();
-        fixture.runForMillis(1000);
-        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
+        small.admin.link.close();
+        small.runForMillis(1000);
+        assertThat(small.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
                 .isZero();
     }
 
@@ -206,6 +282,28 @@ class AdmissionControlTest {
         assertThat(client.resultFrameCount).isLessThan(120);
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_latency_seconds_count"))
                 .isEqualTo(2000);
+    }
+
+    private void reportUsdDelays(int lagMillis, int backlogMillis) {
+        var load = new ClusterHealth.Load(backlogMillis, Long.MAX_VALUE, Long.MAX_VALUE);
+        var health =
+                new ClusterHealth.Ledger(true, lagMillis, false, List.of(), ScriptedRelay.HEALTHY.liveNodes(), load);
+        fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
+        fixture.runForMillis(200);
+    }
+
+    /** Keeps windowSize transfers unanswered, and returns how many were answered in durationMillis. */
+    private int runClosedLoop(int windowSize, int durationMillis) {
+        int startCount = client.results.size();
+        int sentCount = startCount;
+        for (int millis = 0; millis < durationMillis; millis++) {
+            int count = windowSize - (sentCount - client.results.size());
+            sendLoad(count, 1);
+            sentCount += count;
+        }
+        int answeredCount = client.results.size() - startCount;
+        client.waitForAllResults();
+        return answeredCount;
     }
 
     private void sendLoad(int operationsPerMilli, int durationMillis) {

@@ -49,6 +49,9 @@ final class ScriptedRelay implements Node {
     final Map<Integer, ClusterHealth.Ledger> healthOverrides = new HashMap<>();
 
     final List<BalanceRead> balanceReads = new ArrayList<>();
+    /** The first ledger's capacity, of which every operation takes one account. */
+    long accountCapacity = Long.MAX_VALUE;
+
     long nanosPerOperation;
     long chunkCount;
 
@@ -145,8 +148,14 @@ final class ScriptedRelay implements Node {
     }
 
     private void sendHealth(long lagNanos) {
+        int lagMillis = (int) (lagNanos / Scheduler.MILLISECOND);
         var first = new ClusterHealth.Ledger(
-                true, (int) (lagNanos / Scheduler.MILLISECOND), false, List.of(), HEALTHY.liveNodes());
+                true,
+                lagMillis,
+                false,
+                List.of(),
+                HEALTHY.liveNodes(),
+                new ClusterHealth.Load(lagMillis, Math.max(0, accountCapacity - position), position));
         List<ClusterHealth.Ledger> ledgers = IntStream.range(0, Operations.LEDGERS.size())
                 .mapToObj(ledger -> healthOverrides.getOrDefault(ledger, ledger == 0 ? first : HEALTHY))
                 .toList();

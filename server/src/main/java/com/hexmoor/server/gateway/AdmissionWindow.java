@@ -1,0 +1,160 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.FeedProtocol;
+import java.util.ArrayDeque;
+
+/**
+ * Limits the cost of the operations that this gateway has in the cluster, so that a backlog waits on the gateway, where
+ * it is shared fairly and can still be refused. Outcomes free the window, so the admitted rate follows a slow or cold
+ * cluster without waiting for a report. See journal/admission-control.md.
+ */
+final class AdmissionWindow {
+    /** The lag of a ledger's second replica at which the window is closed. */
+    static final int MAX_LAG_MILLIS = 2000;
+
+    /** The fastest replica frees the window, so above this lag of the second one the window shrinks to its pace. */
+    private static final int TOLERATED_LAG_MILLIS = 400;
+
+    /** The excess lag that about halves the window. */
+    private static final double LAG_SCALE_MILLIS = 200;
+
+    /** Bounds the latency from queues that no ledger reports, such as the sequencer's. */
+    private static final double MAX_LATENCY_MILLIS = 250;
+
+    private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
+
+    /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
+    private static final int CHARGE_TIMEOUT_MILLIS = 500;
+
+    /** The unanswered operations that one principal had admitted in one interval. */
+    static final class Charge {
+        private final PrincipalUsage principal;
+        private final long startNanos;
+        private int cost;
+        private int operationCount;
+
+        private Charge(PrincipalUsage principal, long startNanos) {
+            this.principal = principal;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final int targetDelayMillis;
+    private final double initialCost;
+    private final double burstCost;
+    private final double smoothingMillis;
+    private final ArrayDeque<Charge> charges = new ArrayDeque<>();
+
+    private double minCost;
+    private long costInFlight;
+    private int activePrincipalCount;
+    private long completedCost;
+    private double meanCostInFlight;
+    private double costPerMilli;
+
+    AdmissionWindow(NodeRuntime runtime, GatewaySettings settings) {
+        targetDelayMillis = settings.targetDelayMillis();
+        // An operation of a mix with some FX costs up to 4.
+        burstCost = 4.0 * settings.minOperationsInFlight();
+        initialCost = Math.max(1, burstCost / 8);
+        minCost = initialCost;
+        // A window that changes faster than the reports arrive oscillates.
+        smoothingMillis = 2 * FeedProtocol.getReportIntervalNanos(runtime.getCluster()) / 1e6;
+        runtime.registerMetric(
+                "hexmoor_gateway_cost_in_flight",
+                "The cost of the operations in the admission window",
+                () -> costInFlight);
+    }
+
+    /** Counts one for each leg, condition, further ledger and 128 bytes. */
+    static int computeCost(Operation operation, int encodedBytes) {
+        return Math.max(2, operation.legCount + operation.conditionCount)
+                + operation.participantCount
+                - 1
+                + encodedBytes / 128;
+    }
+
+    /** Returns the factor, from 0 to 1, by which a second replica's lag shrinks the window. */
+    static double computeLagFactor(int lagMillis) {
+        double excessMillis = Math.clamp(lagMillis, TOLERATED_LAG_MILLIS, MAX_LAG_MILLIS) - TOLERATED_LAG_MILLIS;
+        return (1 - excessMillis / (MAX_LAG_MILLIS - TOLERATED_LAG_MILLIS)) / (1 + excessMillis / LAG_SCALE_MILLIS);
+    }
+
+    /**
+     * Returns the window for operations on a ledger with backlogMillis. It is above the mean cost in flight while the
+     * backlog is below the target, and below it otherwise. Traffic that finishes within the target always fits.
+     */
+    double computeLimit(int backlogMillis) {
+
+        double floorCost = Math.max(minCost, costPerMilli * targetDelayMillis);
+        double adjustedCost = meanCostInFlight + floorCost * (1 - (double) backlogMillis / targetDelayMillis);
+        double maxCost = floorCost + burstCost + costPerMilli * MAX_LATENCY_MILLIS;
+        return Math.clamp(adjustedCost, floorCost, maxCost);
+    }
+
+    /** Returns whether the window has room, or principal holds less than an equal share of it. */
+    boolean hasRoom(PrincipalUsage principal, double limit) {
+        return costInFlight < limit || (double) principal.costInFlight * activePrincipalCount < limit;
+    }
+
+    /** Returns the recent mean time from admission to outcome, by Little's law; 0 before any outcome. */
+    long getMeanLatencyNanos() {
+        return costPerMilli > 0 ? (long) (1e6 * meanCostInFlight / costPerMilli) : 0;
+    }
+
+    /** Returns the charge for the operations of principal that are admitted at nowNanos. */
+    Charge openCharge(PrincipalUsage principal, long nowNanos) {
+        Charge charge = principal.newestCharge;
+        if (charge == null || nowNanos - charge.startNanos >= CHARGE_INTERVAL_NANOS) {
+            charge = new Charge(principal, nowNanos);
+            principal.newestCharge = charge;
+            charges.add(charge);
+        }
+        return charge;
+    }
+
+    void addOperation(Charge charge, int cost) {
+        charge.operationCount++;
+        changeCost(charge, cost);
+    }
+
+    /** Only an outcome frees the window: an operation that timed out or lost its connection is still executed. */
+    void completeOperations(Charge charge, int operationCount) {
+        if (charge.operationCount > 0) {
+            int cost = (int) ((double) charge.cost * operationCount / charge.operationCount);
+            charge.operationCount -= operationCount;
+            completedCost += cost;
+            changeCost(charge, -cost);
+        }
+    }
+
+    /** Updates the means, and expires charges. maxBacklogMillis is the longest backlog of any ledger. */
+    void advanceTime(long nowNanos, long elapsedNanos, int maxBacklogMillis) {
+        double elapsedMillis = elapsedNanos / 1e6;
+        double weight = elapsedMillis / (smoothingMillis + elapsedMillis);
+        meanCostInFlight += weight * (costInFlight - meanCostInFlight);
+        costPerMilli += weight * (completedCost / elapsedMillis - costPerMilli);
+        completedCost = 0;
+        // On a very slow cluster even the initial window is a long backlog. It changes by up to a factor of e a second.
+        double growthPerSecond = Math.max(-1, 1 - maxBacklogMillis / (2.0 * targetDelayMillis));
+        minCost = Math.clamp(minCost * (1 + growthPerSecond * elapsedMillis / 1000), initialCost / 16, initialCost);
+        long timeoutNanos = (CHARGE_TIMEOUT_MILLIS + 2L * maxBacklogMillis) * GatewaySettings.NANOS_PER_MILLI;
+        while (!charges.isEmpty() && nowNanos - charges.getFirst().startNanos >= timeoutNanos) {
+            Charge charge = charges.removeFirst();
+            charge.operationCount = 0;
+            // Nothing was completed, so the expiry must not open the window by as much.
+            meanCostInFlight = Math.max(0, meanCostInFlight - charge.cost);
+            changeCost(charge, -charge.cost);
+        }
+    }
+
+    private void changeCost(Charge charge, int change) {
+        PrincipalUsage principal = charge.principal;
+        activePrincipalCount += Long.signum(principal.costInFlight + change) - Long.signum(principal.costInFlight);
+        charge.cost += change;
+        principal.costInFlight += change;
+        costInFlight += change;
+    }
+}

@@ -1,0 +1,100 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.ClusterHealth;
+import java.util.Arrays;
+
+/** What admission knows about one ledger. */
+final class LedgerGate {
+    final RefusalCause unavailable;
+    final RefusalCause backlogged;
+    final RefusalCause lagging;
+    final RefusalCause saturated;
+    final RefusalCause full;
+
+    boolean isAvailable = true;
+    int backlogMillis;
+    double lagFactor = 1;
+    ClusterHealth.Load load = ClusterHealth.Load.NONE;
+
+    /** The admission window for operations on this ledger. */
+    double costLimit;
+
+    private boolean isSaturated;
+    private long[] saturatedAccounts = {};
+
+    LedgerGate(NodeRuntime runtime, int ledger) {
+        String code = runtime.getCluster().ledgers().get(ledger);
+        String subject = "ledger " + code;
+        String[] labels = {"ledger", code};
+        unavailable = new RefusalCause(
+                runtime,
+                "ledger_unavailable",
+                ErrorCode.LEDGER_UNAVAILABLE,
+                subject + " lacks a majority of working replicas",
+                ledger,
+                labels);
+        backlogged = new RefusalCause(
+                        runtime,
+                        "ledger_backlog",
+                        ErrorCode.OVERLOADED,
+                        subject + " receives more operations than it can execute",
+                        ledger,
+                        labels)
+                .allowWaiting();
+        lagging = new RefusalCause(
+                runtime,
+                "replica_lag",
+                ErrorCode.OVERLOADED,
+                subject + " has only one replica that keeps up with the log",
+                ledger,
+                labels);
+        // A saturated account waits for some other ledger, so a fence would spread that ledger's outage.
+        saturated = new RefusalCause(
+                runtime,
+                "waiting_checks",
+                ErrorCode.OVERLOADED,
+                subject + " has too many checks that wait for undecided transfers",
+                RefusalCause.NO_FENCE,
+                labels);
+        full = new RefusalCause(
+                runtime,
+                "account_capacity",
+                ErrorCode.FORBIDDEN,
+                subject + " has no memory for more accounts; raise heap_mebibytes on its nodes",
+                RefusalCause.NO_FENCE,
+                labels);
+    }
+
+    void applyView(ClusterHealth.Ledger view) {
+        load = view.load();
+        boolean isStalled = load.backlogMillis() >= AdmissionWindow.MAX_LAG_MILLIS;
+        lagFactor = AdmissionWindow.computeLagFactor(view.lagMillis());
+        // The window keeps overload far below this delay, so such replicas have stopped although they still report.
+        isAvailable = view.available() && !(isStalled && lagFactor == 0);
+        // Otherwise the delay is that of id checks that wait for the archive, and a smaller window would not end it.
+        backlogMillis = isStalled ? 0 : load.backlogMillis();
+        isSaturated = view.saturated();
+        if (saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
+            saturatedAccounts = view.saturatedAccounts().stream()
+                    .mapToLong(Long::longValue)
+                    .sorted()
+                    .toArray();
+        }
+    }
+
+    boolean hasSaturation() {
+        return isSaturated || saturatedAccounts.length > 0;
+    }
+
+    /** Returns whether a debit, a condition or an update of account is refused. */
+    boolean refusesCheck(long account) {
+        return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
+    }
+
+    /** Credits wait only behind an undecided close, which the complement of the account's number reports. */
+    boolean refusesCredit(long account) {
+        return Arrays.binarySearch(saturatedAccounts, ~account) >= 0;
+    }
+}

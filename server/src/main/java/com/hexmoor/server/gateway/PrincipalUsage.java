@@ -1,0 +1,24 @@
+package com.hexmoor.server.gateway;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What one principal holds of this gateway's shared resources, over all of its connections. */
+final class PrincipalUsage {
+    /** The permits held of each {@link ReadPermits.Kind}. */
+    final long[] readPermits = new long[ReadPermits.Kind.values().length];
+
+    long operationsInFlight;
+
+    // Maintained by AdmissionWindow.
+    long costInFlight;
+    AdmissionWindow.@Nullable Charge newestCharge;
+
+    // Maintained by SubmissionQueues.
+    final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>(1);
+    long queuedBytes;
+    long queuedOperationCount;
+
+    /** Until this time, the principal's operations get no grace period in the queue. */
+    long overloadEndNanos;
+}

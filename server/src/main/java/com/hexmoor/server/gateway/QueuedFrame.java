@@ -1,0 +1,61 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.SubmitFrame;
+
+/** A SUBMIT frame with operations that are neither admitted nor refused yet. */
+final class QueuedFrame {
+    /** What a frame costs beyond its bytes. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    /** Positioned at the next item. */
+    final ByteReader items;
+
+    final long firstOperationNumber;
+    final int timeoutMillis;
+    final long arrivalNanos;
+
+    /** The arrival by {@link AdmissionControl#getServiceNanos}. */
+    final long arrivalServiceNanos;
+
+    final int itemCount;
+    int nextItemIndex;
+
+    /** The RESUME frames that followed this one. */
+    int resumeCount;
+
+    /** Reads frame after its type byte, and throws MalformedDataException if its framing is broken. */
+    QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
+        this.arrivalNanos = arrivalNanos;
+        this.arrivalServiceNanos = arrivalServiceNanos;
+        items = frame;
+        firstOperationNumber = frame.readVarint();
+        timeoutMillis = frame.readVarintAsInt();
+        if (firstOperationNumber < 0 || firstOperationNumber >= SubmitFrame.MAX_OPERATION_NUMBER) {
+            throw new MalformedDataException("operation number=" + firstOperationNumber + " is outside [0, 2^60)");
+        }
+        itemCount = countItems(
+                new ByteReader(frame.getArray()).wrap(frame.getArray(), frame.getOffset(), frame.getRemaining()));
+    }
+
+    int getMemoryBytes() {
+        return items.getArray().length + OVERHEAD_BYTES;
+    }
+
+    int getRemainingCount() {
+        return itemCount - nextItemIndex;
+    }
+
+    private static int countItems(ByteReader items) {
+        int itemCount = 0;
+        while (items.hasRemaining()) {
+            if (itemCount++ == FrameLimits.MAX_ITEMS) {
+                throw new MalformedDataException("a submission has at most " + FrameLimits.MAX_ITEMS + " operations");
+            }
+            items.skip(items.readCount());
+        }
+        return itemCount;
+    }
+}
