@@ -21,6 +21,24 @@ public record TransferId(long high, long low) {
         return new TransferId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
     }
 
+    /**
+     * Returns a new UUID of version 7, which starts with the current time. Prefer it to {@link #createRandom}: ledgers
+     * check ordered ids at a cost that does not grow with their history.
+     */
+    public static TransferId create() {
+        TransferId random = createRandom();
+        return ofTime(System.currentTimeMillis(), random.high, random.low);
+    }
+
+    /** Returns the UUID of version 7 for epochMillis, the low 12 bits of randomHigh and the low 62 of randomLow. */
+    public static TransferId ofTime(long epochMillis, long randomHigh, long randomLow) {
+        if (epochMillis >>> 48 != 0) {
+            throw new IllegalArgumentException("epochMillis=" + epochMillis + " is outside [0, 2^48)");
+        }
+        return new TransferId(epochMillis << 16 | 0x7000 | (randomHigh & 0xFFF), Long.MIN_VALUE | randomLow << 2 >>> 2);
+    }
+
+    /** Returns a new UUID of version 4. */
     public static TransferId createRandom() {
         return of(UUID.randomUUID());
     }

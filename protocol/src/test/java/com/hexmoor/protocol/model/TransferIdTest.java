@@ -3,11 +3,33 @@ package com.hexmoor.protocol.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferIdTest {
+    @Test
+    void createReturnsDistinctVersion7UuidsWithTheCurrentTime() {
+        long startMillis = System.currentTimeMillis();
+        List<TransferId> ids = Stream.generate(TransferId::create).limit(1000).toList();
+        assertThat(ids).doesNotHaveDuplicates().allSatisfy(id -> {
+            var uuid = UUID.fromString(id.toString());
+            assertThat(uuid.version()).isEqualTo(7);
+            assertThat(uuid.variant()).isEqualTo(2);
+            assertThat(id.high() >>> 16).isBetween(startMillis, System.currentTimeMillis());
+        });
+    }
+
+    @Test
+    void ofTimeKeepsTheVersionAndVariant() {
+        assertThat(TransferId.ofTime(0x0123456789abL, -1, -1)).hasToString("01234567-89ab-7fff-bfff-ffffffffffff");
+        assertThatIllegalArgumentException().isThrownBy(() -> TransferId.ofTime(-1, 0, 0));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "0, 0",
