@@ -10,6 +10,9 @@ public interface DiskFile extends AutoCloseable {
     /** Hints that a read of these bytes follows, so that the disk can serve many at once. It never waits for data. */
     default void prefetch(long fileOffset, int length) {}
 
+    /** Hints that these synced bytes are not read again soon, so that their memory can be reused for new writes. */
+    default void evict(long fileOffset, long length) {}
+
     void write(long fileOffset, byte[] source, int offset, int length);
 
     void truncate(long size);

@@ -67,6 +67,14 @@ final class ChannelFile implements DiskFile {
     }
 
     @Override
+    public void evict(long fileOffset, long length) {
+        PageCacheHints opened = length > 0 ? openHints() : null;
+        if (opened != null) {
+            opened.evictPages(fileOffset, length);
+        }
+    }
+
+    @Override
     public void write(long fileOffset, byte[] source, int offset, int length) {
         try {
             int total = 0;

@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /**
- * Asks Linux to start reading or writing back parts of one file, without waiting. FileChannel has no such calls and
+ * Asks Linux to read, write back or evict parts of one file, without waiting. FileChannel has no such calls and
  * hides its descriptor, so this opens another. A failed call only leaves a later read or fsync slower, and that call
  * still reports an I/O error, so results are ignored.
  */
@@ -20,6 +20,7 @@ final class PageCacheHints {
 
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
     /** Linked at first use, which nodes without files never reach. */
@@ -50,10 +51,18 @@ final class PageCacheHints {
         }
     }
 
-    /** length must be positive, because 0 means the rest of the file. */
     void startRead(long fileOffset, long length) {
+        adviseKernel(fileOffset, length, POSIX_FADV_WILLNEED);
+    }
+
+    void evictPages(long fileOffset, long length) {
+        adviseKernel(fileOffset, length, POSIX_FADV_DONTNEED);
+    }
+
+    /** length must be positive, because 0 means the rest of the file. */
+    private void adviseKernel(long fileOffset, long length, int advice) {
         try {
-            int _ = (int) LibC.FADVISE.invokeExact(descriptor, fileOffset, length, POSIX_FADV_WILLNEED);
+            int _ = (int) LibC.FADVISE.invokeExact(descriptor, fileOffset, length, advice);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call posix_fadvise for descriptor=" + descriptor, failure);
         }
