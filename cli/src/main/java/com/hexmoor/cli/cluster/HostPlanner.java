@@ -1,27 +1,28 @@
 package com.hexmoor.cli.cluster;
+import java.util.stream.IntStream;
 
 import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
 
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.config.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a hosts file into nodes, choosing the roles, zones, ledgers, ids and ports that it leaves open. */
 final class HostPlanner {
+    private static final List<Role> ROLE_ORDER =
+            List.of(Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.STANDBY);
+
     private HostPlanner() {}
 
     static List<NodeConfig> planNodes(List<HostsFile.Entry> entries, List<String> ledgers, int basePort) {
@@ -30,7 +31,8 @@ final class HostPlanner {
             throw new IllegalArgumentException(
                     roleCount + " of " + entries.size() + " hosts have a role; give one to all or to none");
         }
-        List<NodeConfig> nodes = roleCount == 0 ? assignRoles(entries, ledgers) : assignLedgers(entries, ledgers);
+        List<NodeConfig> nodes =
+                assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers.size()) : entries, ledgers);
         Map<String, Integer> nextPorts = new HashMap<>();
         List<NodeConfig> addressed = new ArrayList<>();
         for (NodeConfig node : nodes) {
@@ -41,26 +43,28 @@ final class HostPlanner {
         return List.copyOf(addressed);
     }
 
-    /** Puts host n in zone n mod 3, and deals each zone's nodes to its hosts in turn. */
-    private static List<NodeConfig> assignRoles(List<HostsFile.Entry> entries, List<String> ledgers) {
-        if (entries.size() < ZONE_COUNT) {
+    /** Puts host n in zone n mod 3, and returns an entry for each node, with each role's zones in turn. */
+    private static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, int ledgerCount) {
+        if (hosts.size() < ZONE_COUNT) {
             throw new IllegalArgumentException(
-                    "the hosts file has " + entries.size() + " hosts, but each of the 3 zones needs one");
+                    "the hosts file has " + hosts.size() + " hosts, but each of the 3 zones needs one");
         }
-        int standbyCount = Math.ceilDiv(ledgers.size(), 16);
-        int freeHostCount = entries.size() / ZONE_COUNT - 3 - Math.ceilDiv(standbyCount, ZONE_COUNT);
-        int leafCount = RelayTree.recommendLeafCount(Math.min(freeHostCount, ledgers.size()));
-        var topology =
-                new Topology(ledgers, Math.max(1, freeHostCount - leafCount), ZONE_COUNT, standbyCount, leafCount);
-        int[] nodeCounts = new int[ZONE_COUNT];
-        List<NodeConfig> nodes = new ArrayList<>();
-        for (NodeConfig node : topology.createCluster(new UUID(0, 0), "", new Settings(Map.of()))
-                .nodes()) {
-            int hostCount = Math.ceilDiv(entries.size() - node.zone(), ZONE_COUNT);
-            int hostIndex = node.zone() + ZONE_COUNT * (nodeCounts[node.zone()]++ % hostCount);
-            nodes.add(node.withAddress(entries.get(hostIndex).host(), 0));
+        record Ranked(int rank, HostsFile.Entry node) {}
+        List<Ranked> nodes = new ArrayList<>();
+        for (int zone = 0; zone < ZONE_COUNT; zone++) {
+            List<HostsFile.Entry> zoneHosts = IntStream.iterate(
+                            zone, index -> index < hosts.size(), index -> index + ZONE_COUNT)
+                    .mapToObj(hosts::get)
+                    .toList();
+            Map<Role, Integer> roleCounts = new EnumMap<>(Role.class);
+            for (HostsFile.Entry node : ZoneLayout.assignRoles(zoneHosts, zone, ledgerCount)) {
+                nodes.add(new Ranked(roleCounts.merge(node.role(), 1, Integer::sum), node));
+            }
         }
-        return nodes;
+        nodes.sort(Comparator.<Ranked>comparingInt(
+                        ranked -> ROLE_ORDER.indexOf(ranked.node().role()))
+                .thenComparingInt(Ranked::rank));
+        return nodes.stream().map(Ranked::node).toList();
     }
 
     private static List<NodeConfig> assignLedgers(List<HostsFile.Entry> entries, List<String> ledgers) {

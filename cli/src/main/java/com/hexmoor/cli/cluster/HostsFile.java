@@ -75,8 +75,8 @@ final class HostsFile {
                             + "\"; expected HOST [ROLE [ZONE]] [cores=N] [ledgers=CODE,...] [id=ID]");
             }
         }
-        if (role == null && fields.size() > 1) {
-            throw new IllegalArgumentException("a line with options needs a role");
+        if (role == null && (zone != null || id != null || !ledgers.isEmpty())) {
+            throw new IllegalArgumentException("a line with other options than cores needs a role");
         }
         return new Entry(
                 fields.getFirst(),

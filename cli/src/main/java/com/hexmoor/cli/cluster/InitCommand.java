@@ -9,9 +9,7 @@ import com.hexmoor.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -59,14 +57,6 @@ public final class InitCommand implements Callable<Integer> {
                 .getErr()
                 .println("wrote " + directory.getPath()
                         + "; give each host cluster.toml, ca.pem and its own keys/ID.pem");
-        Set<String> usedHosts = nodes.stream().map(NodeConfig::host).collect(Collectors.toSet());
-        List<String> unusedHosts = entries.stream()
-                .map(HostsFile.Entry::host)
-                .filter(host -> !usedHosts.contains(host))
-                .toList();
-        if (!unusedHosts.isEmpty()) {
-            command.commandLine().getErr().println("these hosts have no node: " + String.join(" ", unusedHosts));
-        }
         return 0;
     }
 }

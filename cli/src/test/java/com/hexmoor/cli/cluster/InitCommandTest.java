@@ -73,21 +73,35 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0", "4, 0", "20, 2", "132, 0"})
-    void assignsRolesToAPlainListOfHosts(int hostCount, int unusedCount) throws IOException {
+    @CsvSource({"3", "4", "20", "132"})
+    void assignsRolesToAPlainListOfHosts(int hostCount) throws IOException {
         CommandResult result = runInit(
                 IntStream.range(0, hostCount)
                         .mapToObj(index -> "h" + index + "\n")
                         .collect(Collectors.joining()),
                 40);
         result.assertSucceeded();
-        assertThat(result.errors().contains("have no node")).isEqualTo(unusedCount > 0);
         Map<String, Set<Integer>> zonesByHost = readCluster().nodes().stream()
                 .collect(Collectors.groupingBy(
                         NodeConfig::host, Collectors.mapping(NodeConfig::zone, Collectors.toSet())));
         assertThat(zonesByHost)
-                .hasSize(hostCount - unusedCount)
+                .hasSize(hostCount)
                 .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
+    }
+
+    @Test
+    void givesSmallHostsOnlyTheQuietLedgers() throws IOException {
+        runInit(
+                        IntStream.range(0, 132)
+                                .mapToObj(
+                                        index -> index < 108 ? "small" + index + "\n" : "large" + index + " cores=8\n")
+                                .collect(Collectors.joining()),
+                        40)
+                .assertSucceeded();
+        assertThat(readCluster().nodes())
+                .filteredOn(node -> node.host().startsWith("small"))
+                .hasSize(108)
+                .allSatisfy(node -> assertThat(node.ledgers()).isNotEmpty().doesNotContain(0, 1));
     }
 
     @Test
