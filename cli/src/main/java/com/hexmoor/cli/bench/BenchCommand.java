@@ -38,7 +38,10 @@ public final class BenchCommand extends ClientCommand {
                 new BenchRun(options, client.withTimeout(Duration.ofMillis(BULK_TIMEOUT_MILLIS)), getDiagnostics());
         run.prepareRun();
         if (!options.opensOnly) {
-            ReportPrinter.printReport(run.executeRun(loadConfig(), getTimeout()), options.printsJson, getTextOutput());
+            ReportPrinter.printReport(
+                    run.executeRun(directory.getPath(), loadConfig(), getTimeout()),
+                    options.printsJson,
+                    getTextOutput());
         }
     }
 

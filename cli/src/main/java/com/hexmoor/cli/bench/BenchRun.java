@@ -13,12 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One instance's part of a benchmark: opening the accounts, the load, and the verification. */
@@ -26,6 +28,8 @@ final class BenchRun {
     private static final double RATE_PER_THREAD = 500_000;
     private static final int CLOSED_LOOP_THREADS = 4;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
+    /** The metrics are read this long before the warm-up ends, so that reading them is not measured. */
+    private static final long METRICS_LEAD_NANOS = 2_000_000_000L;
     /** How long the replaying instance waits for the last transfers of the others. */
     private static final Duration INSTANCE_SKEW = Duration.ofSeconds(2);
 
@@ -74,7 +78,7 @@ final class BenchRun {
     }
 
     /** Runs the load on new connections, and verifies it. */
-    RunResult executeRun(ClientConfig config, Duration timeout) throws InterruptedException {
+    RunResult executeRun(Path directory, ClientConfig config, Duration timeout) throws InterruptedException {
         // A replay keeps the file's order by using one connection.
         int defaultCount = options.transfersFile != null
                 ? 1
@@ -82,21 +86,40 @@ final class BenchRun {
                         traffic.size(), instance.count(), config.endpoints().size());
         int connectionCount = Objects.requireNonNullElse(options.connectionCount, defaultCount);
         try (ConnectionPool pool = new ConnectionPool(config, timeout, traffic.size())) {
-            return measureLoad(pool.openConnections(connectionCount, instance.index() * connectionCount), timeout);
+            return measureLoad(
+                    pool.openConnections(connectionCount, instance.index() * connectionCount),
+                    timeout,
+                    () -> instance.index() == 0
+                            ? MetricSnapshot.fetchAll(directory, config)
+                            : new MetricSnapshot(Map.of()));
         }
     }
 
-    private RunResult measureLoad(List<List<HexmoorClient>> connections, Duration timeout) throws InterruptedException {
+    private RunResult measureLoad(
+            List<List<HexmoorClient>> connections, Duration timeout, Supplier<MetricSnapshot> metrics)
+            throws InterruptedException {
         RunVerifier verifier = new RunVerifier(HexmoorClient.await(client.readPosition()), idKey);
         List<LoadDriver> drivers = IntStream.range(0, traffic.size())
                 .mapToObj(thread -> createDriver(thread, connections.get(thread), timeout, verifier))
                 .toList();
+        // The first request loads the nodes' HTTP code, which must not delay the load.
+        MetricSnapshot initialMetrics = metrics.get();
         // A collection of the setup's garbage would otherwise pause the load.
         System.gc();
         long startEpochMillis = chooseStartEpochMillis();
-        runDrivers(
-                drivers,
-                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(startEpochMillis - System.currentTimeMillis()));
+        long startNanos =
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(startEpochMillis - System.currentTimeMillis());
+        long profileStartNanos = startNanos + Math.max(0, schedule.warmUpNanos() - METRICS_LEAD_NANOS);
+        CompletableFuture<MetricSnapshot> startMetrics = profileStartNanos == startNanos
+                ? CompletableFuture.completedFuture(initialMetrics)
+                : CompletableFuture.supplyAsync(
+                        metrics,
+                        CompletableFuture.delayedExecutor(profileStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        runDrivers(drivers, startNanos);
+        double profileSeconds = (System.nanoTime() - profileStartNanos) / 1e9;
+        MetricSnapshot earlierMetrics = startMetrics.join();
+        ClusterProfile profile =
+                ClusterProfile.computeFrom(metrics.get().subtractEarlier(earlierMetrics), profileSeconds);
         Measurements measurements = new Measurements(schedule);
         drivers.forEach(driver -> measurements.addAll(driver.getMeasurements()));
         long highestPosition = connections.stream()
@@ -107,7 +130,13 @@ final class BenchRun {
         RunCheck check = verifier.verifyRun(client, awaitVerificationLevel(), highestPosition, diagnostics);
         int connectionCount = connections.stream().mapToInt(List::size).sum();
         return new RunResult(
-                describeRun(), List.of(instance.index()), connectionCount, startEpochMillis, measurements, check);
+                describeRun(),
+                List.of(instance.index()),
+                connectionCount,
+                startEpochMillis,
+                measurements,
+                check,
+                profile);
     }
 
     private void prepareReplay(Path transfersFile) throws IOException {

@@ -78,6 +78,8 @@ final class JsonReport {
         putLatency(reads.putObject("latency_ms"), measurements.readLatency);
         putSplit(report);
         putVerification(report);
+        report.put("bottleneck", result.profile().describeBottleneck())
+                .set("cluster", MAPPER.valueToTree(result.profile()));
         putTimeline(report.putArray("timeline"));
         if (result.instanceIndexes().size() < result.description().instanceCount()) {
             report.set(MERGE_DATA, MAPPER.valueToTree(result));

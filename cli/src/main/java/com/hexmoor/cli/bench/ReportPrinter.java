@@ -63,7 +63,31 @@ final class ReportPrinter {
         printLatency("touching " + ledger, split.at("/touching/latency_ms"));
         printLatency("avoiding " + ledger, split.at("/avoiding/latency_ms"));
         printLatency("reads", report.at("/reads/latency_ms"));
+        printProfile(report.path("cluster"));
+        out.println("bottleneck: " + report.path("bottleneck").asText());
         out.println("verified: " + describeVerification(report));
+    }
+
+    private void printProfile(JsonNode cluster) {
+        cluster.path("stages")
+                .properties()
+                .forEach(stage -> out.printf(
+                        "%-36s %9s %9s%n",
+                        "stage " + stage.getKey(),
+                        formatMillis(stage.getValue().path("p50_millis").asDouble()),
+                        formatMillis(stage.getValue().path("p99_millis").asDouble())));
+        for (JsonNode node : cluster.path("busiest_nodes")) {
+            out.printf(
+                    Locale.ROOT,
+                    "%s: node thread %.0f%% busy, %.1f cores, sends %.0f MB/s%n",
+                    node.path("node").asText(),
+                    100 * node.path("thread_utilization").asDouble(),
+                    node.path("cpu_cores").asDouble(),
+                    node.path("sent_bytes_per_second").asDouble() / 1e6);
+        }
+        if (!cluster.path("refusals_by_cause").isEmpty()) {
+            out.println("refusals by cause: " + cluster.path("refusals_by_cause"));
+        }
     }
 
     private void printThroughput(String name, JsonNode figures) {

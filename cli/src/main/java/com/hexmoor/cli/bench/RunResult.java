@@ -12,7 +12,8 @@ record RunResult(
         int connectionCount,
         long startEpochMillis,
         Measurements measurements,
-        RunCheck check) {
+        RunCheck check,
+        ClusterProfile profile) {
     private static final long MAX_START_SKEW_MILLIS = 1000;
 
     /**
@@ -60,7 +61,8 @@ record RunResult(
                 connectionCount + other.connectionCount,
                 startEpochMillis,
                 measurements,
-                check.mergeWith(other.check));
+                check.mergeWith(other.check),
+                profile.nodeCount() > 0 ? profile : other.profile);
     }
 
     private static void requireEqual(Object first, Object second) {

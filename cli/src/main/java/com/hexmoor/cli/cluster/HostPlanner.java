@@ -1,5 +1,4 @@
 package com.hexmoor.cli.cluster;
-import java.util.stream.IntStream;
 
 import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
 
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a hosts file into nodes, choosing the roles, zones, ledgers, ids and ports that it leaves open. */

@@ -5,19 +5,12 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Pem;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import com.hexmoor.server.monitoring.StatusCollector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionService;
@@ -25,17 +18,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Gets the cluster's status from a gateway, or from the nodes themselves if the directory has a node's key. */
 public final class StatusClient {
     private static final long HEDGE_DELAY_MILLIS = 200;
     private static final int MAX_ASKED_GATEWAYS = 6;
-    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-    private static final int READ_TIMEOUT_MILLIS = 10_000;
 
     private StatusClient() {}
 
@@ -80,7 +67,7 @@ public final class StatusClient {
         while (failedCount < urls.size()) {
             if (askedCount < urls.size()) {
                 String url = urls.get(askedCount++);
-                answers.submit(() -> askGateway(url, config));
+                answers.submit(() -> ClusterStatus.parseJson(MonitoringClient.fetchText(url + "/v1/status", config)));
             }
             Future<ClusterStatus> answer = answers.poll(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
             try {
@@ -94,39 +81,5 @@ public final class StatusClient {
             }
         }
         throw new IOException("no gateway reports the status: " + failure);
-    }
-
-    private static ClusterStatus askGateway(String url, ClientConfig config)
-            throws IOException, GeneralSecurityException {
-        var connection =
-                (HttpURLConnection) URI.create(url + "/v1/status").toURL().openConnection(Proxy.NO_PROXY);
-        if (connection instanceof HttpsURLConnection secure && config.caFile() != null) {
-            secure.setSSLSocketFactory(createSocketFactory(config.caFile()));
-        }
-        connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-        connection.setReadTimeout(READ_TIMEOUT_MILLIS);
-        connection.setRequestProperty("Authorization", "Bearer " + config.token());
-        try {
-            if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-                throw new IOException(connection.getResponseCode() + " " + connection.getResponseMessage());
-            }
-            return ClusterStatus.parseJson(
-                    new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            throw new IOException(url + ": " + e.getMessage(), e);
-        } finally {
-            connection.disconnect();
-        }
-    }
-
-    private static SSLSocketFactory createSocketFactory(Path caFile) throws IOException, GeneralSecurityException {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null, null);
-        store.setCertificateEntry("authority", Pem.readCertificate(caFile));
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(store);
-        SSLContext context = SSLContext.getInstance("TLSv1.3");
-        context.init(null, trust.getTrustManagers(), null);
-        return context.getSocketFactory();
     }
 }

@@ -26,7 +26,7 @@ public abstract class ClientCommand implements Callable<Integer> {
     private static final int MAX_PENDING_BYTES = 8 << 20;
 
     @Mixin
-    ClusterDirectory directory = new ClusterDirectory();
+    protected ClusterDirectory directory = new ClusterDirectory();
 
     @Option(
             names = "--timeout-ms",

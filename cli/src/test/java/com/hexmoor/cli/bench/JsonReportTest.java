@@ -87,7 +87,14 @@ class JsonReportTest {
 
     private static RunResult createResult(int index, int count, Measurements measurements, RunCheck check) {
         RunResult.Description description = new RunResult.Description("clearing", 3, 100, "10", 1, count, false, "USD");
-        return new RunResult(description, List.of(index), 1, 0, measurements, check);
+        return new RunResult(
+                description,
+                List.of(index),
+                1,
+                0,
+                measurements,
+                check,
+                ClusterProfile.computeFrom(MetricSnapshot.parseAll(List.of()), 1));
     }
 
     private static JsonNode parseReport(RunResult result) throws IOException {
