@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what a token's role and scope allow. Each check returns the refusal, or null. */
 public final class AccessPolicy {
+    /** A larger credit would reveal the payee's balance, by whether it is rejected with balance_overflow. */
+    private static final long MAX_CREDIT_OUTSIDE_SCOPE = 1_000_000_000_000_000_000L;
+
     private final List<String> ledgerCodes;
 
     public AccessPolicy(List<String> ledgerCodes) {
@@ -21,7 +24,25 @@ public final class AccessPolicy {
     public Reply.@Nullable Failure checkOperation(Token token, Operation operation) {
         TokenRole role = operation.type == Operation.TRANSFER ? TokenRole.TRANSFER : TokenRole.ADMIN;
         Reply.Failure refusal = checkRole(token, role);
-        return refusal != null ? refusal : checkScope(token, operation);
+        if (refusal != null || token.scope().isUnrestricted()) {
+            return refusal;
+        }
+        refusal = checkScope(token, operation);
+        return refusal != null ? refusal : checkCredits(token, operation);
+    }
+
+    /** Limits the sum over all legs, since several may credit one account. */
+    private static Reply.@Nullable Failure checkCredits(Token token, Operation operation) {
+        long remainingAmount = MAX_CREDIT_OUTSIDE_SCOPE;
+        for (int leg = 0; leg < operation.legCount && remainingAmount >= 0; leg++) {
+            if (operation.legAmounts[leg] > 0
+                    && !token.scope().allowsAccount(operation.legLedgers[leg], operation.legAccounts[leg])) {
+                remainingAmount -= operation.legAmounts[leg];
+            }
+        }
+        return remainingAmount >= 0
+                ? null
+                : createForbidden("a transfer may credit at most 10^18 to accounts outside the token's scope");
     }
 
     /** Checks the accounts that operation debits, reads or administers. Any account may be credited. */

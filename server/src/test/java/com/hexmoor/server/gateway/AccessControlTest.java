@@ -19,6 +19,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.frame.Welcome;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AccessControlTest {
@@ -94,6 +95,27 @@ class AccessControlTest {
 
         assertThat(fixture.admin.waitForGoodbye().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
         assertThat(successor.getFailureCode(new Request.RevokeToken("99"))).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void scopedTokenCannotReadABalanceThroughOverflow() {
+        FrameClient member = fixture.connectWithNewToken("bank", TokenRole.TRANSFER, USD_2_TO_4);
+        long fittingAmount = Long.MAX_VALUE - GatewayFixture.OPENING_BALANCE;
+
+        for (long amount : List.of(fittingAmount, fittingAmount + 1)) {
+            Operation whole = new Operation()
+                    .resetTransfer(1, amount)
+                    .addLeg(USD, 1, amount)
+                    .addLeg(USD, 2, -amount);
+            Operation split = new Operation().resetTransfer(2, amount).addLeg(USD, 1, amount - 15 * (amount / 16));
+            IntStream.range(0, 15).forEach(_ -> split.addLeg(USD, 1, amount / 16));
+            assertThat(member.submitOperations(whole, split.addLeg(USD, 2, -amount)))
+                    .allMatch(result -> result.code() == ErrorCode.FORBIDDEN);
+        }
+        assertThat(member.submitOperation(createTransfer(3, USD, 2, 3, Long.MAX_VALUE))
+                        .code())
+                .as("a credit within the scope")
+                .isNull();
     }
 
     @Test
