@@ -1,8 +1,6 @@
 package com.hexmoor.server;
 
-import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.gateway.GatewayNode;
-import com.hexmoor.server.relay.LeafRelayNode;
 import com.hexmoor.server.relay.RelayNode;
 import com.hexmoor.server.replica.LedgerNode;
 import com.hexmoor.server.runtime.Node;
@@ -16,10 +14,7 @@ public final class NodeFactory {
     public static Node createNode(NodeRuntime runtime) {
         return switch (runtime.getSelf().role()) {
             case SEQUENCER -> new SequencerNode(runtime);
-            case RELAY ->
-                new RelayTree(runtime.getCluster()).findRoots().contains(runtime.getSelf())
-                        ? new RelayNode(runtime)
-                        : new LeafRelayNode(runtime);
+            case RELAY -> new RelayNode(runtime);
             case LEDGER, STANDBY -> new LedgerNode(runtime);
             case GATEWAY -> new GatewayNode(runtime);
         };

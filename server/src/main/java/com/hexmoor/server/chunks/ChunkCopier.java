@@ -2,7 +2,6 @@ package com.hexmoor.server.chunks;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -12,7 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Sends a gateway's large chunks to the followers and the root relays, which then need only their ids. */
+/** Sends a gateway's large chunks to the followers and the relays, which then need only their ids. */
 public final class ChunkCopier {
     /** A recipient that is further behind gets the records with their batch. */
     private static final long MAX_QUEUED_BYTES = 256 << 10;
@@ -26,7 +25,7 @@ public final class ChunkCopier {
         this.links = links;
         candidates = Stream.concat(
                         runtime.getCluster().findNodes(Role.SEQUENCER).stream(),
-                        new RelayTree(runtime.getCluster()).findRoots().stream())
+                        runtime.getCluster().findNodes(Role.RELAY).stream())
                 .map(NodeConfig::index)
                 .toList();
         // Below this size, the five extra packets cost more than the bytes that they save.

@@ -50,7 +50,7 @@ public final class LedgerPlacement {
         return ledgers.stream().mapToDouble(LedgerPlacement::estimateLoad).sum();
     }
 
-    private static double estimateLoad(int ledger) {
+    static double estimateLoad(int ledger) {
         return StrictMath.pow(ledger + 1, LOAD_EXPONENT);
     }
 }

@@ -2,24 +2,31 @@ package com.hexmoor.server.config;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 
 /**
- * The relays of each zone. The first is the root, and any others are its leaves. The busiest ledger nodes connect to
- * the roots, which saves their bytes a hop; the rest are spread over the leaves.
+ * The relays of each zone. Each slices the log for a share of the zone's ledger nodes. The first is the root, which also
+ * decides the operations that span ledgers; any others are its leaves.
  */
 public record RelayTree(ClusterConfig cluster) {
-    /** Above this many ledger nodes a zone, a root's packets limit the throughput; see journal/relay-topology.md. */
-    private static final int MAX_NODES_WITHOUT_LEAVES = 24;
+    /** Above this many ledger nodes a zone, one relay's messages lengthen its tick; see journal/relay-topology.md. */
+    private static final int MAX_NODES_WITHOUT_LEAVES = 20;
 
-    private static final int MIN_LEAVES = 3;
-    private static final int NODES_PER_LEAF = 20;
+    private static final int NODES_PER_RELAY = 25;
+
+    // The costs of a peer's messages and of the evaluation, in units of the busiest ledger's bytes.
+    private static final double PEER_COST = 0.15;
+    private static final double EVALUATION_COST = 0.5;
+
+    /** The default of relay_direct_nodes: the root gets as many nodes as equalize the relays' costs. */
+    private static final int BALANCED = -1;
 
     /** Returns the number of leaves that suits a zone with ledgerNodeCount nodes. */
     public static int recommendLeafCount(int ledgerNodeCount) {
-        return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : Math.max(MIN_LEAVES, ledgerNodeCount / NODES_PER_LEAF);
+        return ledgerNodeCount <= MAX_NODES_WITHOUT_LEAVES ? 0 : Math.ceilDiv(ledgerNodeCount, NODES_PER_RELAY);
     }
 
     /** Returns the roots among relays. Both lists are in index order. */
@@ -38,27 +45,58 @@ public record RelayTree(ClusterConfig cluster) {
         return findRoots(cluster.findNodes(Role.RELAY), NodeConfig::zone);
     }
 
-    /** Returns the relays through which node reaches the root of zone, the preferred one first. */
-    public List<NodeConfig> findRoutes(NodeConfig node, int zone) {
+    /**
+     * Returns, by ledger, the relay of zone that serves it and then the substitutes for that relay. All replicas of a
+     * ledger use the same list, so that one relay sees its majority. The ledgers of one of the zone's nodes share a list.
+     */
+    public List<List<NodeConfig>> computeRoutes(int zone) {
         List<NodeConfig> relays = findRelays(zone);
-        if (relays.size() == 1) {
-            return relays;
+        var routes = new ArrayList<>(Collections.nCopies(cluster.ledgers().size(), List.of(relays.getFirst())));
+        var costs = new double[relays.size()];
+        costs[0] = EVALUATION_COST + PEER_COST * (relays.size() - 1);
+        var nodeCounts = new int[relays.size()];
+        // The busiest nodes are assigned first, so that a new ledger seldom changes the route of another.
+        List<List<Integer>> nodes = cluster.findNodes(Role.LEDGER).stream()
+                .filter(node -> node.zone() == zone)
+                .map(node -> node.ledgers().stream()
+                        .filter(ledger -> cluster.isVoter(node.index(), ledger))
+                        .toList())
+                .filter(ledgers -> !ledgers.isEmpty())
+                .sorted(Comparator.comparingInt(ledgers -> Collections.min(ledgers)))
+                .toList();
+        int directNodeCount = cluster.settings().getInt("relay_direct_nodes", BALANCED);
+        for (int rank = 0; rank < nodes.size(); rank++) {
+            // The busiest ledger is in most multi-ledger operations, whose records the root receives in any case.
+            boolean isDirect = relays.size() == 1 || rank < (directNodeCount == BALANCED ? 1 : directNodeCount);
+            int chosen = isDirect ? 0 : findCheapest(costs, directNodeCount == BALANCED ? 0 : 1);
+            List<NodeConfig> route = createRoute(relays, chosen, nodeCounts[chosen]++);
+            costs[chosen] += PEER_COST;
+            for (int ledger : nodes.get(rank)) {
+                costs[chosen] += LedgerPlacement.estimateLoad(ledger);
+                routes.set(ledger, route);
+            }
         }
-        // A zone's nodes are ranked by their busiest ledgers, and assigned to the leaves round-robin.
-        int busiestLedger = Collections.min(node.ledgers());
-        int rank = (int) cluster.nodes().stream()
-                .filter(other -> other.role().hostsReplicas() && other.zone() == node.zone())
-                .filter(other -> Collections.min(other.ledgers()) < busiestLedger)
-                .count();
-        if (rank < cluster.settings().getInt("relay_direct_nodes", 6)) {
+        return routes;
+    }
+
+    private static int findCheapest(double[] costs, int firstIndex) {
+        int cheapest = firstIndex;
+        for (int index = firstIndex; index < costs.length; index++) {
+            cheapest = costs[index] < costs[cheapest] ? index : cheapest;
+        }
+        return cheapest;
+    }
+
+    /** A zone decides nothing without its root, so the root has no substitute. The nodes of a leaf differ in theirs. */
+    private static List<NodeConfig> createRoute(List<NodeConfig> relays, int relayIndex, int nodeRank) {
+        if (relayIndex == 0) {
             return List.of(relays.getFirst());
         }
-        var routes = new ArrayList<>(relays.subList(1, relays.size()));
-        int leafCount = routes.size();
-        Collections.rotate(routes, -rank);
-        // The nodes of one leaf differ in their second choice.
-        Collections.rotate(routes.subList(1, leafCount), -(rank / leafCount));
-        return routes;
+        var otherLeaves = new ArrayList<>(relays.subList(1, relays.size()));
+        NodeConfig leaf = otherLeaves.remove(relayIndex - 1);
+        return otherLeaves.isEmpty()
+                ? List.of(leaf, relays.getFirst())
+                : List.of(leaf, otherLeaves.get(nodeRank % otherLeaves.size()), relays.getFirst());
     }
 
     private List<NodeConfig> findRelays(int zone) {

@@ -1,23 +1,28 @@
 package com.hexmoor.server.gateway;
 
+import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
+
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads balances through a relay, which executes all items of a message at one position. A slow read is repeated on
- * the next relay, and the first attempt whose items all have one position is the answer.
+ * Reads balances through the relays of one zone. A relay executes all items of a message at one position. The parts of a
+ * read that spans relays name a position that the log has yet to reach, so that the relays choose the same one. A slow
+ * read is repeated in the next zone, and the first attempt whose items all have one position is the answer.
  */
 final class BalanceReads {
     /** An item's token is its attempt's number and then its index. */
@@ -27,7 +32,14 @@ final class BalanceReads {
     private static final long HEDGE_NANOS_PER_ITEM = 5000;
     private static final long MAX_RELAY_QUEUED_BYTES = 4 << 20;
 
-    /** How long reads stay with a relay that answered before the gateway's own zone did. */
+    // How far ahead of the log a read that spans relays aims. The lead doubles with each attempt.
+    private static final long MIN_LEAD_NANOS = 3_000_000;
+    private static final int MAX_LEAD_SHIFT = 5;
+    private static final long RATE_PERIOD_NANOS = 50_000_000;
+
+    private static final int MAX_ITEM_BYTES = 32;
+
+    /** How long reads stay with a zone that answered before the gateway's own did. */
     private static final long PREFERENCE_NANOS = 5_000_000_000L;
 
     private static final class Read {
@@ -48,16 +60,16 @@ final class BalanceReads {
     private static final class Attempt {
         final Read read;
         final long number;
-        final int relayIndex;
+        final int zone;
         final long startNanos;
         final Reply.Account[] items;
         int itemCount;
         long position;
 
-        Attempt(Read read, long number, int relayIndex, long startNanos) {
+        Attempt(Read read, long number, int zone, long startNanos) {
             this.read = read;
             this.number = number;
-            this.relayIndex = relayIndex;
+            this.zone = zone;
             this.startNanos = startNanos;
             items = new Reply.Account[read.accounts.size()];
         }
@@ -68,15 +80,13 @@ final class BalanceReads {
     private final RelayViews relayViews;
     private final Timers timers;
     private final Tick tick;
-    private final int relayCount;
-    private final int ownRelayIndex;
     private final Long2ObjectHashMap<Attempt> attempts = new Long2ObjectHashMap<>();
     private final List<Attempt> unsentAttempts = new ArrayList<>();
     private final ByteWriter out = new ByteWriter();
     private long lastAttemptNumber;
     private long hedgeCount;
     private long smoothedLatencyNanos;
-    private int preferredRelayIndex;
+    private int preferredZone;
     private long preferenceEndNanos;
 
     BalanceReads(NodeRuntime runtime, GatewaySettings settings, RelayViews relayViews, Timers timers) {
@@ -85,10 +95,6 @@ final class BalanceReads {
         this.relayViews = relayViews;
         this.timers = timers;
         tick = new Tick(settings.tickNanos(), this::sendAttempts);
-        List<Integer> relayZones =
-                relayViews.getRelays().stream().map(NodeConfig::zone).toList();
-        relayCount = relayZones.size();
-        ownRelayIndex = Math.max(0, relayZones.indexOf(runtime.getSelf().zone()));
         runtime.registerMetric("hexmoor_gateway_read_hedges_total", "Balance reads repeated", () -> hedgeCount);
     }
 
@@ -103,7 +109,11 @@ final class BalanceReads {
             timers.cancelTimer(read.hedgeTimer);
             read.attempts.forEach(attempt -> attempts.remove(attempt.number));
         });
-        startAttempt(read, runtime.getNanoTime() < preferenceEndNanos ? preferredRelayIndex : ownRelayIndex);
+        startAttempt(
+                read,
+                runtime.getNanoTime() < preferenceEndNanos
+                        ? preferredZone
+                        : runtime.getSelf().zone());
     }
 
     void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
@@ -135,8 +145,8 @@ final class BalanceReads {
             return;
         }
         long nowNanos = runtime.getNanoTime();
-        var attempt = new Attempt(read, ++lastAttemptNumber, chooseRelay(firstChoice), nowNanos);
-        if (read.attempts.size() == relayCount) {
+        var attempt = new Attempt(read, ++lastAttemptNumber, chooseZone(read, firstChoice), nowNanos);
+        if (read.attempts.size() == ZONE_COUNT) {
             attempts.remove(read.attempts.removeFirst().number);
         }
         read.attempts.add(attempt);
@@ -148,7 +158,7 @@ final class BalanceReads {
                 + HEDGE_NANOS_PER_ITEM * read.accounts.size();
         long delayNanos = Math.min(baseNanos << Math.min(read.attemptCount++, 10), MAX_HEDGE_NANOS)
                 + getBacklogAllowanceNanos(read);
-        read.hedgeTimer = timers.scheduleAt(nowNanos + delayNanos, () -> startAttempt(read, attempt.relayIndex + 1));
+        read.hedgeTimer = timers.scheduleAt(nowNanos + delayNanos, () -> startAttempt(read, attempt.zone + 1));
     }
 
     private long getBacklogAllowanceNanos(Read read) {
@@ -170,23 +180,29 @@ final class BalanceReads {
         return false;
     }
 
-    private int chooseRelay(int firstChoice) {
-        for (int step = 0; step < relayCount; step++) {
-            if (relayViews.isReporting((firstChoice + step) % relayCount)) {
-                return (firstChoice + step) % relayCount;
+    /** Returns the first zone, from firstChoice on, in which the relays of all of read's ledgers are reporting. */
+    private int chooseZone(Read read, int firstChoice) {
+        for (int step = 0; step < ZONE_COUNT; step++) {
+            int zone = (firstChoice + step) % ZONE_COUNT;
+            boolean isReporting = true;
+            for (Request.AccountKey key : read.accounts) {
+                isReporting &= relayViews.isReporting(relayViews.chooseReadRelay(zone, key.ledger()));
+            }
+            if (isReporting) {
+                return zone;
             }
         }
-        return firstChoice % relayCount;
+        return firstChoice % ZONE_COUNT;
     }
 
-    /** Repeats the read at once until every relay has been tried; after that, the hedge timer paces it. */
+    /** Repeats the read at once until every zone has been tried; after that, the hedge timer paces it. */
     private void abandonAttempt(Attempt attempt) {
         Read read = attempt.read;
         attempts.remove(attempt.number);
         read.attempts.remove(attempt);
-        if (read.attempts.isEmpty() && read.attemptCount < relayCount) {
+        if (read.attempts.isEmpty() && read.attemptCount < ZONE_COUNT) {
             timers.cancelTimer(read.hedgeTimer);
-            startAttempt(read, attempt.relayIndex + 1);
+            startAttempt(read, attempt.zone + 1);
         }
     }
 
@@ -197,38 +213,60 @@ final class BalanceReads {
                 Math.min(nowNanos - attempt.startNanos, 2 * Math.max(smoothedLatencyNanos, settings.readHedgeNanos()));
         smoothedLatencyNanos += (sampleNanos - smoothedLatencyNanos) / 16;
         if (attempt.read.attemptCount > 1) {
-            preferredRelayIndex = attempt.relayIndex;
+            preferredZone = attempt.zone;
             preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
         }
         attempt.read.call.sendReply(new Reply.Balances(attempt.position, Arrays.asList(attempt.items)));
     }
 
-    /** Sends each relay one message, whose position satisfies all the reads in it. */
+    /** The reads that need one relay share a message to it. Each of the others has messages of its own. */
     private void sendAttempts() {
-        for (int relayIndex = 0; relayIndex < relayCount; relayIndex++) {
-            long minPosition = -1;
-            for (Attempt attempt : unsentAttempts) {
-                if (attempt.relayIndex == relayIndex) {
-                    minPosition = Math.max(minPosition, attempt.read.minPosition);
-                }
-            }
-            if (minPosition >= 0 && relayViews.getLink(relayIndex).getQueuedBytes() < MAX_RELAY_QUEUED_BYTES) {
-                sendMessage(relayIndex, minPosition);
+        var attemptsByRelay = new LinkedHashMap<RelayViews.Relay, List<Attempt>>();
+        var relays = new LinkedHashSet<RelayViews.Relay>();
+        for (Attempt attempt : unsentAttempts) {
+            relays.clear();
+            attempt.read.accounts.forEach(key -> relays.add(relayViews.chooseReadRelay(attempt.zone, key.ledger())));
+            if (relays.size() == 1) {
+                attemptsByRelay
+                        .computeIfAbsent(relays.getFirst(), _ -> new ArrayList<>())
+                        .add(attempt);
+            } else {
+                long leadNanos = MIN_LEAD_NANOS << Math.min(attempt.read.attemptCount - 1, MAX_LEAD_SHIFT);
+                long target =
+                        relayViews.commitSamples.predictPosition(leadNanos, RATE_PERIOD_NANOS, runtime.getNanoTime());
+                relays.forEach(relay -> sendItems(relay, List.of(attempt), Math.max(target, 1), 4 * leadNanos));
             }
         }
+        attemptsByRelay.forEach((relay, relayAttempts) -> sendItems(relay, relayAttempts, 0, 0));
         unsentAttempts.clear();
     }
 
-    private void sendMessage(int relayIndex, long minPosition) {
+    /** Sends relay its items of sentAttempts, for a position that satisfies all of them. */
+    private void sendItems(RelayViews.Relay relay, List<Attempt> sentAttempts, long targetPosition, long maxWaitNanos) {
+        Link link = relayViews.getLink(relay);
+        if (link.getQueuedBytes() >= MAX_RELAY_QUEUED_BYTES) {
+            return;
+        }
+        long minPosition = 0;
+        for (Attempt attempt : sentAttempts) {
+            minPosition = Math.max(minPosition, attempt.read.minPosition);
+        }
         out.clear().writeByte(MessageType.READ_BALANCES).writeVarint(minPosition);
-        for (Attempt attempt : unsentAttempts) {
-            if (attempt.relayIndex == relayIndex) {
-                long token = attempt.number << INDEX_BITS;
-                for (Request.AccountKey key : attempt.read.accounts) {
-                    out.writeVarint(token++).writeVarint(key.ledger()).writeVarint(key.account());
+        int headerBytes =
+                out.writeVarint(targetPosition).writeVarint(maxWaitNanos).getLength();
+        for (Attempt attempt : sentAttempts) {
+            long token = attempt.number << INDEX_BITS;
+            for (Request.AccountKey key : attempt.read.accounts) {
+                if (out.getLength() + MAX_ITEM_BYTES > link.getMaxMessageBytes()) {
+                    link.send(out);
+                    out.truncate(headerBytes);
                 }
+                if (relayViews.chooseReadRelay(attempt.zone, key.ledger()).equals(relay)) {
+                    out.writeVarint(token).writeVarint(key.ledger()).writeVarint(key.account());
+                }
+                token++;
             }
         }
-        relayViews.getLink(relayIndex).send(out);
+        link.send(out);
     }
 }

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.query.QueryService;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -10,8 +11,8 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.SequencerClient;
-import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,7 @@ public final class GatewayNode implements Node {
         }
         switch (type) {
             case MessageType.RESULTS -> events.handleResults(message);
-            case MessageType.HEALTH -> relayViews.onHealth(link, ClusterHealth.decode(message));
+            case MessageType.HEALTH -> relayViews.onHealth(link, RelayHealth.decode(message));
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 // Only replicas use the ledger and the send time.
@@ -96,6 +97,12 @@ public final class GatewayNode implements Node {
     @Override
     public void onClosed(Link link) {
         connections.onClosed(link);
+    }
+
+    @Override
+    public void onClusterChanged(ClusterConfig previous) {
+        relayViews.updateConfiguration();
+        admission.onClusterChanged();
     }
 
     @Override
@@ -185,6 +192,16 @@ public final class GatewayNode implements Node {
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
             tracker.onOutcome(position, outcome, originalPosition, originalTimeMillis, messageNanos);
+        }
+
+        @Override
+        public void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
+            tracker.onCommittedRange(ledger, firstPosition, lastPosition, messageNanos);
+        }
+
+        @Override
+        public void onMerged(long position, int pendingParticipants, long tightestRead) {
+            tracker.onMerged(position, pendingParticipants, messageNanos);
         }
 
         @Override

@@ -119,9 +119,39 @@ final class OutcomeTracker {
             return;
         }
         int index = chunk.findEntry(position);
-        if (index < 0) {
+        if (index >= 0) {
+            completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
+        }
+    }
+
+    /** Commits the operations on ledger alone in a range of positions, which lies in one chunk. */
+    void onCommittedRange(int ledger, long firstPosition, long lastPosition, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(firstPosition);
+        if (chunk == null || chunk.isAnswered()) {
             return;
         }
+        ChunkIndex entries = chunk.getIndex();
+        for (int index = entries.findFirstEntry(ledger);
+                index >= 0 && chunk.getPosition(index) <= lastPosition;
+                index = entries.findNextEntry(index)) {
+            if (chunk.getPosition(index) >= firstPosition && chunk.getSubmission(index) != null) {
+                completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
+            }
+        }
+    }
+
+    /** Commits the operation at position once each of its participants has passed on some relay, in any zone. */
+    void onMerged(long position, int pendingParticipants, long nowNanos) {
+        TrackedChunk chunk = findPlacedChunk(position);
+        int index = chunk == null ? -1 : chunk.findEntry(position);
+        if (chunk != null && index >= 0 && chunk.getIndex().addMerge(index, pendingParticipants)) {
+            completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
+        }
+    }
+
+    private void completeEntry(
+            TrackedChunk chunk, int index, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
+        long position = chunk.getPosition(index);
         Submission submission = chunk.removeEntry(index);
         admission.completeOperations(submission, 1);
         latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);

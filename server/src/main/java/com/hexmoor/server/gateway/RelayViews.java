@@ -1,18 +1,23 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
-import java.util.ArrayDeque;
+import com.hexmoor.server.wire.RelayHealth;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,59 +26,102 @@ final class RelayViews {
     /** A report is stale once another relay's is this much newer. The gateway's own pause thus makes none stale. */
     private static final long STALE_NANOS = 500_000_000;
 
-    private static final long SAMPLE_INTERVAL_NANOS = 5_000_000;
-    private static final int MAX_SAMPLES = 1024;
+    /** A subscription to one relay. */
+    static final class Relay {
+        final NodeConfig config;
+        private @Nullable Link link;
 
-    /** The view of a ledger before any report, which lets work through. */
-    private static final ClusterHealth.Ledger UNREPORTED =
-            new ClusterHealth.Ledger(true, 0, false, List.of(), List.of());
+        /** Empty while the relay's last report is stale. */
+        private BitSet servedLedgers = new BitSet();
 
-    private record Report(ClusterHealth health, long receivedNanos, int relayLagMillis) {}
+        private long reportNanos;
 
-    private record CommitSample(long position, long nanos) {}
+        private Relay(NodeConfig config) {
+            this.config = config;
+        }
+    }
+
+    private record Report(Relay relay, ClusterHealth.Ledger view, int relayLagMillis) {}
+
+    final CommitSamples commitSamples = new CommitSamples();
 
     private final NodeRuntime runtime;
     private final long session;
-    private final List<NodeConfig> relays;
     private final PeerLinks peerLinks;
-    private final @Nullable Link[] links;
-    private final @Nullable Report[] reports;
-    private final ClusterHealth.Ledger[] ledgers;
-    private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
+
+    /** By node index. */
+    private final Map<Integer, Relay> relays = new LinkedHashMap<>();
+
+    /** By zone and then by ledger: the relay that the configuration routes it to. */
+    private final List<List<Relay>> assignedRelays = new ArrayList<>();
+
+    // By ledger: the fresh reports, and their merge.
+    private final List<List<Report>> reports = new ArrayList<>();
+    private final List<ClusterHealth.Ledger> ledgers = new ArrayList<>();
+
     private long lastReportNanos;
     private long highestPosition;
 
     RelayViews(NodeRuntime runtime, PeerLinks peerLinks, long session) {
         this.runtime = runtime;
         this.session = session;
-        relays = new RelayTree(runtime.getCluster()).findRoots();
         this.peerLinks = peerLinks;
-        links = new Link[relays.size()];
-        reports = new Report[relays.size()];
-        ledgers = new ClusterHealth.Ledger[runtime.getCluster().ledgers().size()];
-        Arrays.fill(ledgers, UNREPORTED);
+        updateConfiguration();
     }
 
-    List<NodeConfig> getRelays() {
-        return relays;
+    /** Reads the relays and the ledgers from the current configuration. */
+    void updateConfiguration() {
+        ClusterConfig cluster = runtime.getCluster();
+        List<NodeConfig> configs = cluster.findNodes(Role.RELAY);
+        for (Relay relay : List.copyOf(relays.values())) {
+            if (configs.stream().noneMatch(config -> config.index() == relay.config.index())) {
+                setServedLedgers(relay, new BitSet());
+                relays.remove(relay.config.index());
+            }
+        }
+        configs.forEach(config -> relays.computeIfAbsent(config.index(), _ -> new Relay(config)));
+        assignedRelays.clear();
+        for (int zone = 0; zone < ClusterConfig.ZONE_COUNT; zone++) {
+            assignedRelays.add(new RelayTree(cluster)
+                    .computeRoutes(zone).stream()
+                            .map(route -> Objects.requireNonNull(
+                                    relays.get(route.getFirst().index())))
+                            .toList());
+        }
+        for (int ledger = ledgers.size(); ledger < cluster.ledgers().size(); ledger++) {
+            // Until its first report, a ledger counts as healthy.
+            List<Integer> replicas =
+                    cluster.findReplicas(ledger).stream().map(NodeConfig::index).toList();
+            ledgers.add(new ClusterHealth.Ledger(true, 0, false, List.of(), replicas));
+            reports.add(new ArrayList<>());
+        }
     }
 
-    /** Returns the subscribed link to the relay with index relayIndex in {@link #getRelays()}; it may be closed. */
-    Link getLink(int relayIndex) {
-        Link link = peerLinks.getLink(relays.get(relayIndex).index());
-        if (!link.equals(links[relayIndex])) {
-            links[relayIndex] = link;
+    /** Returns the subscribed link to relay; it may be closed. */
+    Link getLink(Relay relay) {
+        Link link = peerLinks.getLink(relay.config.index());
+        if (!link.equals(relay.link)) {
+            relay.link = link;
             link.send(
                     new ByteWriter(16).writeByte(MessageType.SUBSCRIBE_RESULTS).writeLong(session));
         }
         return link;
     }
 
-    boolean isReporting(int relayIndex) {
-        Report report = reports[relayIndex];
-        return report != null
-                && lastReportNanos - report.receivedNanos < STALE_NANOS
-                && getLink(relayIndex).isOpen();
+    boolean isReporting(Relay relay) {
+        return !relay.servedLedgers.isEmpty() && getLink(relay).isOpen();
+    }
+
+    /** Returns the relay of zone that answers reads of ledger: the assigned one, unless only a substitute has replicas. */
+    Relay chooseReadRelay(int zone, int ledger) {
+        Relay assigned = assignedRelays.get(zone).get(ledger);
+        Relay chosen = null;
+        for (Report report : reports.get(ledger)) {
+            if (report.relay.config.zone() == zone && !report.view.liveNodes().isEmpty() && !assigned.equals(chosen)) {
+                chosen = report.relay;
+            }
+        }
+        return Objects.requireNonNullElse(chosen, assigned);
     }
 
     /** Returns the time of the newest report, or 0 if there has been none. */
@@ -88,7 +136,7 @@ final class RelayViews {
 
     /** Returns the merged view of ledger. Its lag includes the time by which the reporting relay trails the leader. */
     ClusterHealth.Ledger getLedger(int ledger) {
-        return ledgers[ledger];
+        return ledgers.get(ledger);
     }
 
     /**
@@ -96,70 +144,72 @@ final class RelayViews {
      * only add to the load that causes the backlog.
      */
     long getBacklogAllowanceNanos(int ledger) {
-        return 2 * GatewaySettings.NANOS_PER_MILLI * ledgers[ledger].lagMillis();
+        return 2 * GatewaySettings.NANOS_PER_MILLI * ledgers.get(ledger).lagMillis();
     }
 
     /** Returns the merged view of every ledger, or null before any report. */
     @Nullable
     ClusterHealth getMergedHealth() {
-        return lastReportNanos == 0 ? null : new ClusterHealth(highestPosition, Arrays.asList(ledgers));
+        return lastReportNanos == 0 ? null : new ClusterHealth(highestPosition, ledgers);
     }
 
     /** Returns the nodes to ask about ledger, best first; before any report, all of its replicas. */
     List<Integer> findLiveNodes(int ledger) {
-        return lastReportNanos != 0
-                ? ledgers[ledger].liveNodes()
-                : runtime.getCluster().findReplicas(ledger).stream()
-                        .map(NodeConfig::index)
-                        .toList();
+        return ledgers.get(ledger).liveNodes();
     }
 
-    void onHealth(Link link, ClusterHealth health) {
-        int relayIndex = Arrays.asList(links).indexOf(link);
-        if (relayIndex < 0) {
+    void onHealth(Link link, RelayHealth health) {
+        Relay relay = relays.get(link.getPeer());
+        if (relay == null || !link.equals(relay.link)) {
             return;
         }
         lastReportNanos = runtime.getNanoTime();
+        relay.reportNanos = lastReportNanos;
         highestPosition = Math.max(highestPosition, health.position());
-        reports[relayIndex] = new Report(health, lastReportNanos, measureRelayLag(health.position()));
-        var freshReports = new ArrayList<Report>();
-        for (Report report : reports) {
-            if (report != null && lastReportNanos - report.receivedNanos < STALE_NANOS) {
-                freshReports.add(report);
+        long lagMillis =
+                commitSamples.measureLagNanos(health.position(), lastReportNanos) / GatewaySettings.NANOS_PER_MILLI;
+        health.ledgers()
+                .forEach((ledger, view) -> replaceReport(
+                        ledger, relay, new Report(relay, view, Math.clamp(lagMillis, 0, Integer.MAX_VALUE))));
+        setServedLedgers(relay, health.servedLedgers());
+        for (Relay other : relays.values()) {
+            if (lastReportNanos - other.reportNanos >= STALE_NANOS && !other.servedLedgers.isEmpty()) {
+                setServedLedgers(other, new BitSet());
             }
-        }
-        for (int ledger = 0; ledger < ledgers.length; ledger++) {
-            ledgers[ledger] = mergeReports(freshReports, ledger);
         }
     }
 
-    /** Reconnects, and notes when the leader's commit position was first seen. */
+    /** Reconnects, and notes when the commit position was first seen. */
     void doWork(long nowNanos, long committedPosition) {
-        for (int relayIndex = 0; relayIndex < links.length; relayIndex++) {
-            getLink(relayIndex);
-        }
-        CommitSample last = commitSamples.peekLast();
-        if (last == null || (committedPosition > last.position && nowNanos - last.nanos >= SAMPLE_INTERVAL_NANOS)) {
-            commitSamples.add(new CommitSample(committedPosition, nowNanos));
-            if (commitSamples.size() > MAX_SAMPLES) {
-                commitSamples.removeFirst();
+        for (Relay relay : relays.values()) {
+            if (relay.link == null || !relay.link.isOpen()) {
+                getLink(relay);
             }
+        }
+        commitSamples.recordPosition(Math.max(committedPosition, highestPosition), nowNanos);
+    }
+
+    private void setServedLedgers(Relay relay, BitSet servedLedgers) {
+        if (!servedLedgers.equals(relay.servedLedgers)) {
+            relay.servedLedgers.stream()
+                    .filter(ledger -> !servedLedgers.get(ledger))
+                    .forEach(ledger -> replaceReport(ledger, relay, null));
+            relay.servedLedgers = servedLedgers;
         }
     }
 
-    private int measureRelayLag(long relayPosition) {
-        long firstMissingNanos = lastReportNanos;
-        for (CommitSample sample : commitSamples.reversed()) {
-            if (sample.position <= relayPosition) {
-                break;
-            }
-            firstMissingNanos = sample.nanos;
+    private void replaceReport(int ledger, Relay relay, @Nullable Report report) {
+        List<Report> ledgerReports = reports.get(ledger);
+        ledgerReports.removeIf(earlier -> earlier.relay.equals(relay));
+        if (report != null) {
+            ledgerReports.add(report);
+            // The order of the reports decides the order of the live nodes, which should not change with each one.
+            ledgerReports.sort(Comparator.comparingInt(other -> other.relay.config.index()));
         }
-        return Math.clamp(
-                (lastReportNanos - firstMissingNanos) / GatewaySettings.NANOS_PER_MILLI, 0, Integer.MAX_VALUE);
+        ledgers.set(ledger, mergeReports(ledgerReports));
     }
 
-    private static ClusterHealth.Ledger mergeReports(List<Report> freshReports, int ledger) {
+    private static ClusterHealth.Ledger mergeReports(List<Report> freshReports) {
         boolean available = false;
         int lagMillis = Integer.MAX_VALUE;
         int backlogMillis = Integer.MAX_VALUE;
@@ -167,10 +217,7 @@ final class RelayViews {
         ClusterHealth.Ledger leastSaturated = null;
         var liveNodes = new LinkedHashSet<Integer>();
         for (Report report : freshReports) {
-            if (ledger >= report.health.ledgers().size()) {
-                continue;
-            }
-            ClusterHealth.Ledger view = report.health.ledgers().get(ledger);
+            ClusterHealth.Ledger view = report.view;
             liveNodes.addAll(view.liveNodes());
             if (view.available()) {
                 available = true;
@@ -183,12 +230,11 @@ final class RelayViews {
                 }
             }
         }
-        ClusterHealth.Ledger saturation = Objects.requireNonNullElse(leastSaturated, UNREPORTED);
         return new ClusterHealth.Ledger(
                 available,
                 available ? lagMillis : 0,
-                saturation.saturated(),
-                saturation.saturatedAccounts(),
+                leastSaturated != null && leastSaturated.saturated(),
+                leastSaturated == null ? List.of() : leastSaturated.saturatedAccounts(),
                 List.copyOf(liveNodes),
                 new ClusterHealth.Load(
                         available ? backlogMillis : 0, fullest.freeAccountCount(), fullest.accountPosition()));

@@ -43,6 +43,7 @@ final class TrackedChunk {
     private int @Nullable [] offsets;
 
     private int unansweredCount;
+    private @Nullable ChunkIndex chunkIndex;
 
     private TrackedChunk(long sequenceNumber, @Nullable Submission[] submissions, long[] details, long deadlineNanos) {
         this.sequenceNumber = sequenceNumber;
@@ -75,6 +76,14 @@ final class TrackedChunk {
     @Nullable
     Submission getSubmission(int index) {
         return submissions[index];
+    }
+
+    /** The chunk must be placed, because its entries may change until then. */
+    ChunkIndex getIndex() {
+        if (chunkIndex == null) {
+            chunkIndex = new ChunkIndex(this);
+        }
+        return chunkIndex;
     }
 
     int getItemIndex(int index) {
@@ -116,6 +125,7 @@ final class TrackedChunk {
         submissions = keptSubmissions;
         details = keptDetails;
         offsets = keptOffsets;
+        chunkIndex = null;
     }
 
     private int getOffset(int index) {

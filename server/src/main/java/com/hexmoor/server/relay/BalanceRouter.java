@@ -1,75 +1,121 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes balance reads to replicas and their answers back. The reads of a tick all get the relay's position at that
- * tick, which is what makes a read of several ledgers one snapshot.
+ * Routes balance reads to replicas and their answers back. All items of a request get the relay's position at one
+ * moment, which is what makes a read of several ledgers one snapshot. If those ledgers have different relays, each relay
+ * gets the same target position, and uses the end of the first batch that reaches it.
  */
 final class BalanceRouter implements ResultStream.Handler {
-    private static final int MAX_WAITING_BYTES = 8 << 20;
+    private static final int REQUEST_OVERHEAD_BYTES = 128;
 
-    private record Request(GatewayPeer gateway, long minPosition, ByteReader items, int byteCount) {}
+    /** The request waits for targetPosition until deadlineNanos, and for minPosition without a limit. */
+    private record WaitingRead(
+            Link gateway, long minPosition, long targetPosition, long deadlineNanos, ByteReader items, int byteCount) {}
 
-    private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    private final Gateways gateways;
+    private final IntFunction<@Nullable ReplicaPeer> findReader;
+    private final long maxWaitingBytes;
+    private final ArrayDeque<WaitingRead> waiting = new ArrayDeque<>();
+    private final List<ReplicaPeer> readers = new ArrayList<>();
     private long waitingBytes;
 
     // A ring of the reads in flight, by the token that the replica sees. An overwritten read is never answered.
-    private final @Nullable GatewayPeer[] gateways;
+    private final @Nullable Link[] gatewayLinks;
     private final long[] gatewayTokens;
     private long nextToken;
 
-    BalanceRouter(int capacity) {
-        gateways = new GatewayPeer[capacity];
-        gatewayTokens = new long[capacity];
+    BalanceRouter(Gateways gateways, IntFunction<@Nullable ReplicaPeer> findReader, RelayLimits limits) {
+        this.gateways = gateways;
+        this.findReader = findReader;
+        maxWaitingBytes = limits.heldBytes() / 2;
+        gatewayLinks = new Link[Math.max(limits.windowPositions() / 16, 256)];
+        gatewayTokens = new long[gatewayLinks.length];
     }
 
-    void addRequest(GatewayPeer gateway, ByteReader message) {
-        var request = new Request(gateway, message.readVarint(), message, message.getRemaining() + 64);
-        waiting.add(request);
-        waitingBytes += request.byteCount;
-        while (waitingBytes > MAX_WAITING_BYTES) {
+    void addRequest(Link gateway, ByteReader message, long nowNanos) {
+        long minPosition = message.readVarint();
+        long targetPosition = message.readVarint();
+        long deadlineNanos = nowNanos + message.readVarint();
+        int byteCount = message.getRemaining() + REQUEST_OVERHEAD_BYTES;
+        waiting.add(new WaitingRead(gateway, minPosition, targetPosition, deadlineNanos, message, byteCount));
+        waitingBytes += byteCount;
+        while (waitingBytes > maxWaitingBytes) {
             waitingBytes -= waiting.remove().byteCount;
         }
     }
 
-    /** Gives the replicas the reads that position satisfies. They must be sent before the relay advances. */
-    void dispatch(long position, IntFunction<@Nullable ReplicaPeer> findReader) {
-        for (int remaining = waiting.size(); remaining > 0; remaining--) {
-            Request request = waiting.remove();
-            if (request.minPosition > position && request.gateway.link().isOpen()) {
-                waiting.add(request);
-                continue;
-            }
-            waitingBytes -= request.byteCount;
-            while (request.minPosition <= position && request.items.hasRemaining()) {
-                long token = request.items.readVarint();
-                ReplicaPeer replica = findReader.apply(request.items.readVarintAsInt());
-                long account = request.items.readVarint();
-                if (replica == null) {
-                    request.gateway.results().addBalance(token, position, ResultStream.STATE_RETRY, 0, 0);
-                } else {
-                    int index = (int) (nextToken % gateways.length);
-                    gateways[index] = request.gateway;
-                    gatewayTokens[index] = token;
-                    replica.balanceReads.writeVarint(nextToken++).writeVarint(account);
-                }
-            }
-        }
+    /** Dispatches the reads whose target the batch that ends at head has reached; the others wait for the tick. */
+    void onBatch(LogCursor head, long nowNanos) {
+        dispatchReads(head, false, nowNanos);
+    }
+
+    /** Dispatches the reads that are due, and returns the earliest deadline of the others. */
+    long onTick(LogCursor head, long nowNanos) {
+        return dispatchReads(head, true, nowNanos);
     }
 
     @Override
     public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
-        int index = (int) (token % gateways.length);
-        GatewayPeer gateway = gateways[index];
-        if (gateway != null
-                && nextToken - token <= gateways.length
-                && gateway.link().isOpen()) {
-            gateway.results().addBalance(gatewayTokens[index], position, state, balance, overdraftLimit);
+        int index = (int) (token % gatewayLinks.length);
+        Link gateway = gatewayLinks[index];
+        ResultStream results =
+                gateway != null && nextToken - token <= gatewayLinks.length ? gateways.findResults(gateway) : null;
+        if (results != null) {
+            results.addBalance(gatewayTokens[index], position, state, balance, overdraftLimit);
+        }
+    }
+
+    private long dispatchReads(LogCursor head, boolean isTick, long nowNanos) {
+        long deadlineNanos = Long.MAX_VALUE;
+        for (int remaining = waiting.size(); remaining > 0; remaining--) {
+            WaitingRead read = waiting.remove();
+            boolean isDue = read.targetPosition <= head.position()
+                    ? isTick || read.targetPosition > 0
+                    : isTick && nowNanos >= read.deadlineNanos;
+            if (isDue && read.minPosition <= head.position()) {
+                dispatchItems(read, head, nowNanos);
+            } else if (read.gateway.isOpen()) {
+                waiting.add(read);
+                deadlineNanos =
+                        Math.min(deadlineNanos, read.deadlineNanos > nowNanos ? read.deadlineNanos : Long.MAX_VALUE);
+                continue;
+            }
+            waitingBytes -= read.byteCount;
+        }
+        readers.forEach(reader -> reader.writeSections(head, nowNanos));
+        readers.clear();
+        return deadlineNanos;
+    }
+
+    private void dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
+        while (read.items.hasRemaining()) {
+            long token = nextToken++;
+            int index = (int) (token % gatewayLinks.length);
+            gatewayLinks[index] = read.gateway;
+            gatewayTokens[index] = read.items.readVarint();
+            ReplicaPeer reader = findReader.apply(read.items.readVarintAsInt());
+            long account = read.items.readVarint();
+            if (reader == null) {
+                onBalance(token, head.position(), ResultStream.STATE_RETRY, 0, 0);
+                continue;
+            }
+            if (reader.balanceReads.isEmpty()) {
+                readers.add(reader);
+            }
+            reader.balanceReads.writeVarint(token).writeVarint(account);
+            if (reader.balanceReads.getLength() > reader.node.output.getMaxPayloadBytes() / 2) {
+                reader.writeSections(head, nowNanos);
+            }
         }
     }
 }

@@ -2,407 +2,322 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.graph.AccountQueue;
-import com.hexmoor.server.graph.Decision;
-import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.Bounds;
 import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.QueuePool;
-import com.hexmoor.server.graph.Rank;
-import com.hexmoor.server.graph.Scheduling;
-import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/**
- * Follows each operation from its batch to its outcome: forwards its reads, evaluates the chains that name it, and
- * routes the first outcome. It remembers a fixed window of positions; whatever it misses, replicas and gateways fetch
- * from the replicas directly.
- */
-final class Evaluator implements DependencyGraph.Listener, ResultStream.Handler, QueuePool.Owner {
-    /** In the state ring: undecided, with a decision in the graph. Lower values name an entry of merges. */
-    private static final int IN_GRAPH = -1;
+/** A root's exchange. It decides operations from the reads and chains of all ledgers of its zone. */
+final class Evaluator extends Exchange {
+    private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
 
-    /** Above this many undecided operations, those outside the window are forgotten even while some are decided. */
-    private static final int MAX_RETAINED_DECISIONS = 65_536;
+    /** Long stalled chains are rescanned less often, which limits the rescans to a few percent of the thread. */
+    private static final long RESCAN_INTERVAL_NANOS_PER_LINK = 1000;
 
-    /** A batch gets layouts if the graph holds at least one decision for this many of its operations. */
-    private static final int OPERATIONS_PER_DECISION = 8;
+    private enum Source {
+        REPLICA,
+        LEAF,
+        OTHER_ZONE
+    }
 
-    final DependencyGraph graph;
-
-    /** The multi-ledger outcomes that this zone found, for the other relays. */
+    /** The multi-ledger outcomes that this zone found, for the other roots. */
     final ResultStream sharedOutcomes = new ResultStream();
 
-    long linkCount;
+    /** What the replicas of the leaves need. It stays empty unless hasLeaves is set. */
+    final ResultStream leafResults = new ResultStream();
 
-    private final Feeds feeds;
-    private final Gateways gateways;
+    boolean hasLeaves;
+    long receivedLinkCount;
+
     private final boolean evaluates;
-    private final QueuePool queues = new QueuePool(Scheduling.DEFERRED, this);
-    private final BatchWindow window;
-    private final ReadMerges merges;
+    private final long maxLinkCount;
+    private final ArrayDeque<Chain> scheduledChains = new ArrayDeque<>();
 
-    /** By ledger: the replica that published last. */
-    private final Int2ObjectHashMap<ReplicaPeer> publishers = new Int2ObjectHashMap<>();
+    /** The chains that have been blocked since the last rescan. */
+    private final List<Chain> watchedChains = new ArrayList<>();
 
-    /** By position: an outcome, UNDECIDED, IN_GRAPH, or a merge. */
-    private final int[] states;
-
-    private final short[] gatewaySlots;
-    private final int mask;
-    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private final Consumer<PendingOperation> onRead = this::updateOperation;
+    private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
-    private final Operation operation = new Operation();
     private final ByteWriter expandedReads = new ByteWriter();
+    private long linkCount;
+    private boolean hasDiscardedLinks;
+    private boolean hasRefusedLinks;
+    private long nextRescanNanos;
 
-    /** The window is the positions above this one. */
-    private long floorPosition;
+    // The origin of the results that are being applied.
+    private Source source = Source.REPLICA;
+    private ChainSet chains = new ChainSet();
 
-    /** Whether an operation outside the window has been decided since the last {@link #forgetExpired}. */
-    private boolean hasDecidedExpired;
-
-    /** The chains of the publication being applied; null while another relay's outcomes are. */
-    private @Nullable Long2ObjectHashMap<AccountQueue> chains;
-
-    Evaluator(Feeds feeds, Gateways gateways, BatchWindow window, int windowPositions, boolean evaluates) {
-        this.window = window;
-        merges = new ReadMerges(windowPositions / 4);
-        this.feeds = feeds;
-        this.gateways = gateways;
+    Evaluator(OperationTable table, Feeds feeds, OutcomeRouter router, boolean evaluates, long maxLinkCount) {
+        super(table, feeds, router);
         this.evaluates = evaluates;
-        graph = new DependencyGraph(List.of(queues), false, this);
-        states = new int[windowPositions];
-        gatewaySlots = new short[windowPositions];
-        mask = windowPositions - 1;
-        floorPosition = window.getHead().position();
+        this.maxLinkCount = maxLinkCount;
     }
 
-    /** Returns whether enough operations enter the graph to repay the slicer's work on a {@link CheckLayout} of each. */
-    boolean needsLayouts(Batch batch) {
-        return (long) graph.getUndecidedCount() * OPERATIONS_PER_DECISION
-                >= batch.end().position() - batch.start().position();
-    }
-
-    /** Adding ringBase to an offset in the batch's array gives its ring offset in the window. */
-    void addBatch(Batch batch, SlicedBatch sliced, long ringBase) {
-        floorPosition = Math.max(floorPosition, batch.end().position() - states.length);
-        long position = batch.start().position();
-        for (Batch.Chunk chunk : batch.chunks()) {
-            short slot = gateways.placeChunk(chunk, position + 1, batch.timeMillis());
-            for (long last = position + chunk.operationCount(); position < last; ) {
-                int index = (int) ++position & mask;
-                states[index] = Outcome.UNDECIDED;
-                gatewaySlots[index] = slot;
-            }
+    void applyPublication(Publication publication, ChainSet publisherChains, boolean isFromLeaf) {
+        if (publication.chainMode() != Publication.ChainMode.CONTINUE) {
+            discardChains(publisherChains);
+            publisherChains.acceptsLinks = evaluates && publication.chainMode() == Publication.ChainMode.RESTART;
         }
-        feeds.addBatch(sliced, batch.timeMillis());
-        LongArrayList operations = sliced.multiLedgerOperations;
-        for (int index = 0; index < operations.size(); index += 3) {
-            position = operations.getLong(index);
-            if (position > floorPosition) {
-                long location = operations.getLong(index + 1);
-                location += CheckLayout.isLayout(location) ? 0 : ringBase;
-                int merge = merges.start(position, location, operations.getLong(index + 2));
-                states[(int) position & mask] = IN_GRAPH - 1 - merge;
-            }
-        }
-    }
-
-    /** Returns the outcome at a position that the relay has sliced, or UNDECIDED if it is not known. */
-    int findOutcome(long position) {
-        return position > floorPosition ? Math.max(states[(int) position & mask], 0) : Outcome.UNDECIDED;
-    }
-
-    void applyPublication(ReplicaPeer replica, ByteReader results) {
-        chains = replica.chains;
-        publishers.put(replica.ledger, replica);
-        ResultStream.decode(results, this);
-        graph.drain();
+        applyResults(publication.results(), isFromLeaf ? Source.LEAF : Source.REPLICA, publisherChains);
     }
 
     void applySharedOutcomes(ByteReader results) {
-        chains = null;
-        ResultStream.decode(results, this);
-        graph.drain();
+        applyResults(results, Source.OTHER_ZONE, new ChainSet());
     }
 
-    /** Drops a replica's chains, which cannot be continued once any of its results is missed. */
-    void discardChains(ReplicaPeer replica) {
-        replica.chains.values().forEach(this::discardChain);
-        replica.chains.clear();
+    void discardChains(ChainSet discarded) {
+        hasDiscardedLinks |= !discarded.byAccount.isEmpty();
+        discarded.byAccount.values().forEach(Chain::discard);
+        discarded.byAccount.clear();
+        discarded.acceptsLinks = false;
     }
 
-    /** Forgets the undecided operations that have left the window and that no chain names. */
-    void forgetExpired() {
-        // Operations that wait for each other are decided one by one, and each needs the reads that it already has.
-        boolean isProgressing = hasDecidedExpired;
-        hasDecidedExpired = false;
-        if (isProgressing && graph.getUndecidedCount() <= MAX_RETAINED_DECISIONS) {
-            return;
-        }
-        for (Decision decision = graph.getOldest(), next; decision != null; decision = next) {
-            next = graph.getNewer(decision);
-            if (decision.position <= floorPosition && !decision.hasEntries()) {
-                graph.removeDecision(decision);
+    /** Returns true once, if links were refused for lack of memory and the replicas should now publish them again. */
+    boolean pollRestartRequest() {
+        boolean isDue = hasRefusedLinks && linkCount <= maxLinkCount / 4;
+        hasRefusedLinks &= !isDue;
+        return isDue;
+    }
+
+    @Override
+    long doWork(long nowNanos) {
+        if (nowNanos >= nextRescanNanos) {
+            long visitedCount = 0;
+            for (Chain chain : watchedChains) {
+                chain.isWatched = chain.isBlocked();
+                visitedCount += chain.isWatched ? chain.rescan(rescanBounds, onRead) : 0;
             }
+            watchedChains.removeIf(chain -> !chain.isWatched);
+            advanceChains();
+            nextRescanNanos = nowNanos + Math.max(RESCAN_INTERVAL_NANOS, visitedCount * RESCAN_INTERVAL_NANOS_PER_LINK);
         }
+        return Math.min(super.doWork(nowNanos), watchedChains.isEmpty() ? Long.MAX_VALUE : nextRescanNanos);
+    }
+
+    @Override
+    void evictExpired() {
+        removeDiscardedLinks();
+        super.evictExpired();
     }
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        int state = getState(position);
-        if (state == Outcome.UNDECIDED) {
-            recordOutcome(position, outcome, originalPosition, originalTimeMillis);
-        } else if (state == IN_GRAPH) {
-            Decision decision = graph.findDecision(position);
-            if (decision != null) {
-                decision.originalPosition = originalPosition;
-                decision.originalTimeMillis = originalTimeMillis;
-                graph.addOutcome(decision, outcome);
-            }
-        } else if (state < 0) {
-            int participantCount = findParticipants(position, IN_GRAPH - 1 - state);
-            finish(position, participants, participantCount, outcome, originalPosition, originalTimeMillis);
+        if (isFinal(position)) {
+            return;
+        }
+        PendingOperation operation = table.findOperation(position);
+        if (operation == null) {
+            table.setOutcome(position, outcome);
+        } else {
+            forwardOutcome(operation, outcome);
+            finishOperation(operation, outcome, originalPosition, originalTimeMillis);
+        }
+        if (source != Source.LEAF) {
+            router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
         }
     }
 
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
-        int state = getState(position);
-        int merge = IN_GRAPH - 1 - state;
-        if (evaluates && state < IN_GRAPH && merges.isCompact(merge, position)) {
-            if (merges.addPassed(merge, participantIndex, tightestRead)) {
-                long mergedRead = merges.getTightestRead(merge);
-                int outcome = Decision.toOutcome(Decision.encodeFailure(Rank.ACCOUNT, mergedRead));
-                feeds.forward(
-                        position,
-                        participants,
-                        merges.copyParticipants(merge, participants),
-                        results -> results.addPassed(position, ResultStream.ALL_PARTICIPANTS, mergedRead));
-                sharedOutcomes.addOutcome(position, outcome, 0, 0);
-                recordOutcome(position, outcome, 0, 0);
+        onMerged(position, ~(1 << participantIndex), tightestRead);
+    }
+
+    @Override
+    public void onMerged(long position, int pendingParticipants, long tightestRead) {
+        PendingOperation operation = table.findOperation(position);
+        int added = operation == null ? 0 : operation.addPassedParticipants(~pendingParticipants, tightestRead);
+        if (operation == null || added == 0) {
+            return;
+        }
+        if (!evaluates) {
+            forwardPassedReads(operation, added);
+        } else if (operation.pendingParticipants == 0) {
+            feeds.forwardMergedRead(operation, operation.tightestRead);
+            if (hasLeaves) {
+                leafResults.addPassed(position, ResultStream.ALL_PARTICIPANTS, operation.tightestRead);
             }
-        } else if (state < 0) {
-            Decision decision = getOrCreateDecision(position);
-            if (loadChecks(decision)) {
-                addPassedReads(decision, participantIndex);
+            finishOperation(operation, Outcome.COMMITTED, 0, 0);
+            router.routeOutcome(position, Outcome.COMMITTED, 0, 0);
+        } else {
+            if (hasLeaves && source == Source.REPLICA) {
+                scheduleMerge(operation);
             }
+            updateOperation(operation);
         }
     }
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        if (findOutcome(position) == Outcome.UNDECIDED) {
-            Decision decision = getOrCreateDecision(position);
-            if (decision.location == ReadMerges.FORGOTTEN) {
-                addParticipant(decision, ledger);
-            }
-            addReads(decision, ledger, bytes, offset, length);
+        if (table.findOutcome(position) != Outcome.UNDECIDED) {
+            return;
         }
+        PendingOperation operation = table.getOrCreateOperation(position);
+        operation.addLedger(ledger);
+        if (!evaluates) {
+            forwardReads(operation, ledger, bytes, offset, length);
+            return;
+        }
+        boolean hasFailure = false;
+        for (reader.wrap(bytes, offset, length); reader.hasRemaining(); ) {
+            int rank = reader.readByte();
+            long read = reader.readSignedVarint();
+            hasFailure |= LegRead.isFailure(read);
+            operation.addRead(rank, read);
+        }
+        // The outcome follows, and only a failure is worth knowing sooner: it releases bounds.
+        if (hasFailure) {
+            forwardReads(operation, ledger, bytes, offset, length);
+        }
+        updateOperation(operation);
     }
 
     @Override
     public void onChainLink(
             long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        if (!evaluates || chains == null) {
+        if (!chains.acceptsLinks || (linkCount >= maxLinkCount && !reclaimLinks())) {
             return;
         }
-        linkCount++;
-        AccountQueue queue = chains.get(account);
-        if (queue == null) {
-            queue = queues.takeQueue(account, 0);
-            chains.put(account, queue);
+        receivedLinkCount++;
+        Chain chain = chains.byAccount.get(account);
+        if (chain == null) {
+            chain = new Chain();
+            chains.byAccount.put(account, chain);
         }
-        int outcome = findOutcome(position);
-        queue.addCommitted(outcome == Outcome.COMMITTED ? delta + amount : delta);
+        int outcome = table.findOutcome(position);
+        chain.appendCommitted(outcome == Outcome.COMMITTED ? delta + amount : delta);
         if (outcome == Outcome.UNDECIDED) {
-            graph.attach(getOrCreateDecision(position), queue.append(position, amount, rank, code, minimum, maximum));
-            graph.scheduleAdvance(queue);
+            linkCount++;
+            PendingOperation operation = table.getOrCreateOperation(position);
+            if (chain.appendLink(new Chain.Link(chain, operation, amount, rank, code, minimum, maximum))) {
+                scheduleChain(chain);
+            }
         }
     }
 
     @Override
     public void onChainEnd(long account) {
-        AccountQueue queue = chains == null ? null : chains.remove(account);
-        if (queue != null) {
-            discardChain(queue);
+        Chain chain = chains.byAccount.remove(account);
+        if (chain != null) {
+            chain.discard();
         }
     }
 
-    @Override
-    public void onDecided(Decision decision, int outcome) {
-        hasDecidedExpired |= decision.position <= floorPosition;
-        finish(
-                decision.position,
-                participants,
-                decision.copyParticipants(participants),
-                outcome,
-                decision.originalPosition,
-                decision.originalTimeMillis);
+    private void applyResults(ByteReader results, Source resultSource, ChainSet resultChains) {
+        source = resultSource;
+        chains = resultChains;
+        ResultStream.decode(results, this);
+        // This zone shares what its own chains decide.
+        source = Source.REPLICA;
+        advanceChains();
+        table.evictIfFull();
     }
 
-    @Override
-    public void onEmpty(AccountQueue queue) {
-        // The next link continues from this queue's balance, so it stays until its chain ends.
+    private void updateOperation(PendingOperation operation) {
+        int outcome = operation.decide();
+        if (outcome != Outcome.UNDECIDED) {
+            forwardOutcome(operation, outcome);
+            finishOperation(operation, outcome, 0, 0);
+            router.routeOutcome(operation.position, outcome, 0, 0);
+        } else if (operation.hasFailure()) {
+            resolveLinks(operation, false);
+        }
     }
 
-    @Override
-    public void onClosed(AccountQueue queue, long overdraftLimit) {
-        throw new IllegalStateException("a chain of account=" + queue.getAccount() + " holds a close");
+    private void finishOperation(
+            PendingOperation operation, int outcome, long originalPosition, long originalTimeMillis) {
+        recordOutcome(operation.position, operation, outcome);
+        linkCount -= resolveLinks(operation, outcome == Outcome.COMMITTED);
+        operation.firstLink = null;
+        if (source != Source.OTHER_ZONE && operation.ledgers.length > 1) {
+            sharedOutcomes.addOutcome(operation.position, outcome, originalPosition, originalTimeMillis);
+        }
     }
 
-    /** Outside the window, only the graph can know a position. */
-    private int getState(long position) {
-        return position > floorPosition ? states[(int) position & mask] : IN_GRAPH;
-    }
-
-    /** Learns the participants of an operation outside the window, each of which must publish before it is decided. */
-    private void addParticipant(Decision decision, int ledger) {
-        int count = decision.copyParticipants(participants);
-        for (int index = 0; index < count; index++) {
-            if (participants[index] == ledger) {
-                return;
+    /** Returns the number of links. */
+    private int resolveLinks(PendingOperation operation, boolean committed) {
+        int count = 0;
+        for (Chain.Link link = operation.firstLink; link != null; link = link.nextOfOperation, count++) {
+            if (link.chain.resolveLink(link, committed)) {
+                scheduleChain(link.chain);
             }
         }
-        participants[count] = ledger;
-        decision.setParticipants(participants, count + 1);
+        return count;
     }
 
-    private void addReads(Decision decision, int ledger, byte[] bytes, int offset, int length) {
-        boolean hasFailure = false;
-        reader.wrap(bytes, offset, length);
-        while (evaluates && reader.hasRemaining()) {
-            int rank = reader.readByte();
-            long read = reader.readSignedVarint();
-            hasFailure |= LegRead.isFailure(read);
-            // Unlike addRemoteReads, this visits the decision's entries only once it is complete or has failed.
-            graph.addOwnRead(decision, rank, read);
-        }
-        // With evaluation on, the outcome follows, and only a failure is worth knowing sooner: it releases bounds.
-        if (!evaluates || hasFailure) {
-            feeds.forward(
-                    decision.position,
-                    participants,
-                    decision.copyParticipants(participants),
-                    results -> results.addReads(decision.position, ledger, bytes, offset, length));
+    private void scheduleChain(Chain chain) {
+        if (!chain.isScheduled) {
+            chain.isScheduled = true;
+            scheduledChains.add(chain);
         }
     }
 
-    /** Expands the short form of a participant's reads, by the checks that the loaded operation has on its ledger. */
-    private void addPassedReads(Decision decision, int participantIndex) {
-        int ledger = operation.participants[participantIndex];
-        expandedReads.clear().writeByte(participantIndex).writeSignedVarint(LegRead.PASSED);
-        for (int leg = 0; leg < operation.legCount; leg++) {
-            if (operation.legLedgers[leg] == ledger) {
-                expandedReads.writeByte(Rank.FIRST_LEG + leg).writeSignedVarint(LegRead.PASSED);
+    private void advanceChains() {
+        for (Chain chain = scheduledChains.poll(); chain != null; chain = scheduledChains.poll()) {
+            chain.isScheduled = false;
+            chain.advance(onRead);
+            if (!chain.isWatched && chain.isBlocked()) {
+                chain.isWatched = true;
+                watchedChains.add(chain);
             }
         }
-        for (int condition = 0; condition < operation.conditionCount; condition++) {
-            if (operation.conditionLedgers[condition] == ledger) {
-                expandedReads.writeByte(Rank.FIRST_CONDITION + condition).writeSignedVarint(LegRead.PASSED);
-            }
-        }
-        addReads(decision, ledger, expandedReads.getArray(), 0, expandedReads.getLength());
     }
 
-    /** Returns position's decision. A multi-ledger operation gets one only when a merge cannot decide it. */
-    private Decision getOrCreateDecision(long position) {
-        int state = getState(position);
-        Decision decision = state == IN_GRAPH ? graph.findDecision(position) : null;
-        if (decision != null) {
-            return decision;
+    /** Returns whether another link fits. If not, the current publisher's chains end here. */
+    private boolean reclaimLinks() {
+        advanceChains();
+        if (hasDiscardedLinks) {
+            removeDiscardedLinks();
         }
-        if (position > floorPosition) {
-            states[(int) position & mask] = IN_GRAPH;
-        }
-        decision = graph.createDecision(position);
-        int merge = IN_GRAPH - 1 - state;
-        int participantCount = state < IN_GRAPH ? findParticipants(position, merge) : 0;
-        decision.setParticipants(participants, participantCount);
-        decision.location = participantCount > 0 ? merges.findLocation(merge, position) : ReadMerges.FORGOTTEN;
-        if (loadChecks(decision)) {
-            decision.setShape(OperationCodec.getShape(operation));
-            for (int passed = merges.getPassedParticipants(merge); passed != 0; passed &= passed - 1) {
-                addPassedReads(decision, Integer.numberOfTrailingZeros(passed));
-            }
-        }
-        return decision;
+        chains.acceptsLinks = linkCount < maxLinkCount;
+        hasRefusedLinks |= !chains.acceptsLinks;
+        return chains.acceptsLinks;
     }
 
-    /** Fills participants and returns their count, which is 0 if the operation is forgotten. */
-    private int findParticipants(long position, int merge) {
-        if (merges.isCompact(merge, position)) {
-            return merges.copyParticipants(merge, participants);
-        }
-        if (!decodeOperation(merges.findLocation(merge, position))) {
-            return 0;
-        }
-        System.arraycopy(operation.participants, 0, participants, 0, operation.participantCount);
-        return operation.participantCount;
-    }
-
-    /** Fills operation with at least decision's participants and its checks' ledgers; false if they are forgotten. */
-    private boolean loadChecks(Decision decision) {
-        if (!CheckLayout.isLayout(decision.location)) {
-            return decodeOperation(decision.location);
-        }
-        operation.participantCount = decision.copyParticipants(operation.participants);
-        CheckLayout.unpack(decision.location, operation);
-        return true;
-    }
-
-    private boolean decodeOperation(long ringOffset) {
-        if (!window.findBytes(ringOffset, reader)) {
-            return false;
-        }
-        Batch.decodeRecord(reader, operation);
-        return true;
-    }
-
-    private void finish(
-            long position,
-            int[] ledgers,
-            int ledgerCount,
-            int outcome,
-            long originalPosition,
-            long originalTimeMillis) {
-        // Each participant finds a duplicate's outcome in its own history.
-        if (!Outcome.isDuplicate(outcome) && ledgerCount > 1) {
-            feeds.forward(position, ledgers, ledgerCount, results -> results.addOutcome(position, outcome, 0, 0));
-            for (int index = 0; index < ledgerCount && position <= floorPosition; index++) {
-                // A publisher that is still catching up has no feed, and may be unable to reach one without this.
-                ReplicaPeer publisher = publishers.get(ledgers[index]);
-                if (publisher != null && publisher.publishing && !publisher.accepted) {
-                    publisher.results.addOutcome(position, outcome, 0, 0);
+    private void removeDiscardedLinks() {
+        hasDiscardedLinks = false;
+        for (PendingOperation operation : table.listOperations()) {
+            Chain.Link link = operation.firstLink;
+            operation.firstLink = null;
+            for (Chain.Link next; link != null; link = next) {
+                next = link.nextOfOperation;
+                if (link.chain.isDiscarded) {
+                    linkCount--;
+                } else {
+                    link.nextOfOperation = operation.firstLink;
+                    operation.firstLink = link;
                 }
             }
         }
-        if (chains != null && ledgerCount > 1) {
-            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
-        }
-        if (position > floorPosition) {
-            recordOutcome(position, outcome, originalPosition, originalTimeMillis);
+    }
+
+    private void forwardOutcome(PendingOperation operation, int outcome) {
+        if (operation.ledgers.length > 1) {
+            feeds.forwardOutcome(operation, outcome);
+            if (hasLeaves && !Outcome.isDuplicate(outcome)) {
+                leafResults.addOutcome(operation.position, outcome, 0, 0);
+            }
         }
     }
 
-    private void recordOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        int index = (int) position & mask;
-        states[index] = outcome;
-        GatewayPeer gateway = gateways.findBySlot(gatewaySlots[index]);
-        if (gateway != null) {
-            gateway.results().addOutcome(position, outcome, originalPosition, originalTimeMillis);
+    private void forwardReads(PendingOperation operation, int ledger, byte[] bytes, int offset, int length) {
+        feeds.forwardReads(operation, ledger, bytes, offset, length);
+        if (hasLeaves) {
+            leafResults.addReads(operation.position, ledger, bytes, offset, length);
         }
     }
 
-    private void discardChain(AccountQueue queue) {
-        graph.discardEntries(queue);
-        queues.releaseQueue(queue);
+    private void forwardPassedReads(PendingOperation operation, int participants) {
+        for (int remaining = participants; remaining != 0; remaining &= remaining - 1) {
+            int index = Integer.numberOfTrailingZeros(remaining);
+            operation.writePassedReads(index, expandedReads.clear());
+            forwardReads(operation, operation.ledgers[index], expandedReads.getArray(), 0, expandedReads.getLength());
+        }
     }
 }

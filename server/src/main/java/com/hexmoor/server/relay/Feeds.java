@@ -1,7 +1,5 @@
 package com.hexmoor.server.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.wire.Batch;
@@ -12,33 +10,37 @@ import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.LongToIntFunction;
+import java.util.Objects;
 
-/** The replicas that a relay feeds: it gives each its slices, and the reads and outcomes of their operations. */
+/** Gives a relay's replicas their slices, and the reads and outcomes of their operations. */
 final class Feeds {
     /** The operations to scan for joining replicas in one turn of the event loop. */
     private static final int BACKFILL_OPERATIONS = 16_384;
 
-    private static final long BACKFILL_QUEUED_BYTES = 4 << 20;
+    private static final ReplicaPeer[] NO_REPLICAS = {};
 
-    private final ReplicaPeer[][] byLedger;
+    /** By ledger: the replicas that are subscribed or publishing. */
+    private ReplicaPeer[][] byLedger = {};
+
     private final List<ReplicaPeer> joining = new ArrayList<>();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private final long maxBackfillQueuedBytes;
 
-    Feeds(int ledgerCount) {
-        byLedger = new ReplicaPeer[ledgerCount][0];
+    Feeds(long maxBackfillQueuedBytes) {
+        this.maxBackfillQueuedBytes = maxBackfillQueuedBytes;
     }
 
     void subscribe(ReplicaPeer replica, long subscriptionNumber, LogCursor cursor) {
         unsubscribe(replica);
         replica.subscriptionNumber = subscriptionNumber;
+        if (cursor.position() < replica.node.servedSincePosition) {
+            endSubscription(replica, false);
+            return;
+        }
         replica.slice = new Slice(cursor);
         replica.backfillCursor = cursor;
         joining.add(replica);
-        ReplicaPeer[] feeds = Arrays.copyOf(byLedger[replica.ledger], byLedger[replica.ledger].length + 1);
-        feeds[feeds.length - 1] = replica;
-        byLedger[replica.ledger] = feeds;
+        updateMembership(replica);
     }
 
     void unsubscribe(ReplicaPeer replica) {
@@ -47,58 +49,103 @@ final class Feeds {
         replica.accepted = false;
         replica.results.clear();
         joining.remove(replica);
-        byLedger[replica.ledger] = Arrays.stream(byLedger[replica.ledger])
-                .filter(other -> other != replica)
-                .toArray(ReplicaPeer[]::new);
+        updateMembership(replica);
+    }
+
+    /** Must follow each change of whether replica publishes. */
+    void updateMembership(ReplicaPeer replica) {
+        int oldLength = byLedger.length;
+        if (replica.ledger >= oldLength) {
+            byLedger = Arrays.copyOf(byLedger, replica.ledger + 1);
+            Arrays.fill(byLedger, oldLength, byLedger.length, NO_REPLICAS);
+        }
+        var members = new ArrayList<>(Arrays.asList(byLedger[replica.ledger]));
+        members.remove(replica);
+        if (replica.slice != null || replica.publishing) {
+            members.add(replica);
+        }
+        byLedger[replica.ledger] = members.toArray(NO_REPLICAS);
     }
 
     /** Adds the newest batch to the slices of the replicas that are at the head. */
-    void addBatch(SlicedBatch sliced, long timeMillis) {
+    void addBatch(Batch batch, SlicedBatch sliced, long nowNanos) {
         for (int index = 0; index < sliced.ledgers.size(); index++) {
             int ledger = sliced.ledgers.getInt(index);
-            for (ReplicaPeer replica : byLedger[ledger]) {
-                if (replica.backfillCursor == null) {
-                    sliced.copyRun(ledger, timeMillis, requireNonNull(replica.slice));
+            for (ReplicaPeer replica : getReplicas(ledger)) {
+                if (replica.slice != null && replica.backfillCursor == null) {
+                    sliced.copyRun(ledger, batch.timeMillis(), replica.slice);
+                    replica.sendSliceIfLarge(batch.end(), nowNanos);
                 }
             }
         }
     }
 
-    /** Gives each participant's replicas that have the operation at position a result, by action. */
-    void forward(long position, int[] participantLedgers, int participantCount, Consumer<ResultStream> action) {
-        for (int index = 0; index < participantCount; index++) {
-            for (ReplicaPeer replica : byLedger[participantLedgers[index]]) {
-                if (replica.backfillCursor == null || position <= replica.backfillCursor.position()) {
-                    action.accept(replica.results);
+    /** Each participant finds a duplicate's outcome in its own history, so that is not forwarded. */
+    void forwardOutcome(PendingOperation operation, int outcome) {
+        if (Outcome.isDuplicate(outcome)) {
+            return;
+        }
+        for (int participant : operation.ledgers) {
+            for (ReplicaPeer replica : getReplicas(participant)) {
+                if (replica.needsResult(operation.position)) {
+                    replica.results.addOutcome(operation.position, outcome, 0, 0);
+                }
+            }
+        }
+    }
+
+    void forwardMergedRead(PendingOperation operation, long tightestRead) {
+        for (int participant : operation.ledgers) {
+            for (ReplicaPeer replica : getReplicas(participant)) {
+                if (replica.needsResult(operation.position)) {
+                    replica.results.addPassed(operation.position, ResultStream.ALL_PARTICIPANTS, tightestRead);
+                }
+            }
+        }
+    }
+
+    void forwardReads(PendingOperation operation, int ledger, byte[] bytes, int offset, int length) {
+        for (int participant : operation.ledgers) {
+            for (ReplicaPeer replica : getReplicas(participant)) {
+                if (replica.needsResult(operation.position)) {
+                    replica.results.addReads(operation.position, ledger, bytes, offset, length);
                 }
             }
         }
     }
 
     /** Brings joining replicas toward the head, and returns whether more can be done at once. */
-    boolean backfill(BatchWindow window, LongToIntFunction findOutcome) {
+    boolean backfill(BatchWindow window, OperationTable table, long nowNanos) {
         int budget = BACKFILL_OPERATIONS;
         for (ReplicaPeer replica : joining.isEmpty() ? joining : List.copyOf(joining)) {
             while (replica.backfillCursor != null
                     && replica.backfillCursor.position() <= window.getHead().position()
-                    && replica.node.link.getQueuedBytes() < BACKFILL_QUEUED_BYTES) {
+                    && replica.node.link.getQueuedBytes() < maxBackfillQueuedBytes) {
                 if (budget <= 0) {
                     return true;
                 }
-                budget -= backfillBatch(replica, replica.backfillCursor, window, findOutcome);
+                budget -= backfillBatch(replica, replica.backfillCursor, window, table);
+                replica.sendSliceIfLarge(window.getHead(), nowNanos);
             }
         }
         return false;
     }
 
-    private int backfillBatch(
-            ReplicaPeer replica, LogCursor cursor, BatchWindow window, LongToIntFunction findOutcome) {
+    private ReplicaPeer[] getReplicas(int ledger) {
+        return ledger < byLedger.length ? byLedger[ledger] : NO_REPLICAS;
+    }
+
+    private void endSubscription(ReplicaPeer replica, boolean isContradicted) {
+        unsubscribe(replica);
+        replica.addSection(FeedProtocol.SUBSCRIPTION_ENDED)
+                .writeVarint(replica.subscriptionNumber)
+                .writeBoolean(isContradicted);
+    }
+
+    private int backfillBatch(ReplicaPeer replica, LogCursor cursor, BatchWindow window, OperationTable table) {
         Batch batch = window.findBatchAfter(cursor);
         if (batch == null && !cursor.equals(window.getHead())) {
-            unsubscribe(replica);
-            replica.addSection(FeedProtocol.SUBSCRIPTION_ENDED)
-                    .writeVarint(replica.subscriptionNumber)
-                    .writeBoolean(cursor.position() >= window.getStartPosition());
+            endSubscription(replica, cursor.position() >= window.getStartPosition());
             return 0;
         }
         if (!replica.accepted) {
@@ -110,12 +157,12 @@ final class Feeds {
             joining.remove(replica);
             return 0;
         }
-        Slice slice = requireNonNull(replica.slice);
+        Slice slice = Objects.requireNonNull(replica.slice);
         Slice.visitRecords(batch, participants, (position, bytes, offset, length, participantCount) -> {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == replica.ledger) {
                     slice.addRecord(position, batch.timeMillis(), bytes, offset, length);
-                    int outcome = participantCount > 1 ? findOutcome.applyAsInt(position) : Outcome.UNDECIDED;
+                    int outcome = participantCount > 1 ? table.findOutcome(position) : Outcome.UNDECIDED;
                     if (outcome != Outcome.UNDECIDED && !Outcome.isDuplicate(outcome)) {
                         replica.results.addOutcome(position, outcome, 0, 0);
                     }

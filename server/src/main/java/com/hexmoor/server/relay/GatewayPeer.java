@@ -4,4 +4,16 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.ResultStream;
 
 /** A gateway's subscription to the results of its session. */
-record GatewayPeer(Link link, long session, ResultStream results) {}
+final class GatewayPeer {
+    final Link link;
+    final long session;
+    final ResultStream results = new ResultStream();
+
+    /** False while results has only placements. The leader sends those too, so they wait for the next message. */
+    boolean hasUrgentResults;
+
+    GatewayPeer(Link link, long session) {
+        this.link = link;
+        this.session = session;
+    }
+}

@@ -3,102 +3,119 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The gateways that are subscribed to a relay. A gateway's slot is its node index. */
+/** The gateways that are subscribed to a relay. */
 final class Gateways {
-    private static final short NO_SLOT = -1;
-    private static final long MAX_QUEUED_BYTES = 16 << 20;
+    private static final int NO_NODE = -1;
 
-    private final @Nullable GatewayPeer[] bySlot;
     private final List<GatewayPeer> subscribed = new ArrayList<>();
-    private final Long2LongHashMap slotsBySession = new Long2LongHashMap(NO_SLOT);
+    private final Long2LongHashMap nodesBySession = new Long2LongHashMap(NO_NODE);
     private final ByteWriter message = new ByteWriter();
+    private final long maxQueuedBytes;
+    private @Nullable GatewayPeer[] byNode = {};
+    private boolean hasUrgentResults;
 
-    Gateways(int nodeCount) {
-        bySlot = new GatewayPeer[nodeCount];
+    Gateways(long maxQueuedBytes) {
+        this.maxQueuedBytes = maxQueuedBytes;
     }
 
     void subscribe(Link link, long session) {
-        GatewayPeer replaced = bySlot[link.getPeer()];
+        byNode = Arrays.copyOf(byNode, Math.max(byNode.length, link.getPeer() + 1));
+        GatewayPeer replaced = byNode[link.getPeer()];
         if (replaced != null) {
-            remove(replaced.link());
+            remove(replaced.link);
             // A delayed subscription may replace a newer one, whose gateway then has to subscribe again.
-            replaced.link().close();
+            replaced.link.close();
         }
-        var gateway = new GatewayPeer(link, session, new ResultStream());
-        bySlot[link.getPeer()] = gateway;
+        var gateway = new GatewayPeer(link, session);
+        byNode[link.getPeer()] = gateway;
         subscribed.add(gateway);
-        slotsBySession.put(session, link.getPeer());
+        nodesBySession.put(session, link.getPeer());
     }
 
     void remove(Link link) {
-        GatewayPeer gateway = findByLink(link);
-        if (gateway != null) {
-            bySlot[link.getPeer()] = null;
+        GatewayPeer gateway = findByNode(link.getPeer());
+        if (gateway != null && gateway.link.equals(link)) {
+            byNode[link.getPeer()] = null;
             subscribed.remove(gateway);
-            slotsBySession.remove(gateway.session());
+            nodesBySession.remove(gateway.session);
         }
     }
 
+    /** Returns the stream to which the caller adds a result for the gateway with index node, if it is subscribed. */
     @Nullable
-    GatewayPeer findByLink(Link link) {
-        GatewayPeer gateway = findBySlot(link.getPeer());
-        return gateway != null && gateway.link().equals(link) ? gateway : null;
+    ResultStream findResults(int node) {
+        GatewayPeer gateway = findByNode(node);
+        if (gateway == null) {
+            return null;
+        }
+        gateway.hasUrgentResults = true;
+        hasUrgentResults = true;
+        return gateway.results;
     }
 
+    /** Like {@link #findResults(int)}, but only while link is the gateway's subscription. */
     @Nullable
-    GatewayPeer findBySlot(int slot) {
-        return slot == NO_SLOT ? null : bySlot[slot];
+    ResultStream findResults(Link link) {
+        GatewayPeer gateway = findByNode(link.getPeer());
+        return gateway != null && gateway.link.equals(link) ? findResults(link.getPeer()) : null;
     }
 
-    /** Tells the chunk's gateway its position, and returns the gateway's slot. */
-    short placeChunk(Batch.Chunk chunk, long firstPosition, long timeMillis) {
-        short slot = (short) slotsBySession.get(chunk.session());
-        GatewayPeer gateway = findBySlot(slot);
+    /** Tells the chunk's gateway its position, and returns the gateway's node index, or a negative number. */
+    int placeChunk(Batch.Chunk chunk, long firstPosition, long timeMillis) {
+        int node = (int) nodesBySession.get(chunk.session());
+        GatewayPeer gateway = findByNode(node);
         if (gateway != null) {
-            gateway.results().addPlacement(chunk.sequenceNumber(), firstPosition, timeMillis);
+            gateway.results.addPlacement(chunk.sequenceNumber(), firstPosition, timeMillis);
         }
-        return slot;
+        return node;
     }
 
-    boolean hasResults() {
-        for (int index = 0; index < subscribed.size(); index++) {
-            if (!subscribed.get(index).results().isEmpty()) {
-                return true;
-            }
-        }
-        return false;
+    boolean hasUrgentResults() {
+        return hasUrgentResults;
     }
 
-    /** Returns the number of messages sent. */
-    int sendResults() {
+    /** Returns the number of gateways to which it sent. */
+    int sendUrgentResults() {
         int sentCount = 0;
         for (GatewayPeer gateway : subscribed) {
-            if (!gateway.results().isEmpty()) {
-                gateway.results().drainTo(message.clear().writeByte(MessageType.RESULTS));
-                send(gateway);
+            if (gateway.hasUrgentResults) {
+                sendResults(gateway);
                 sentCount++;
             }
         }
+        hasUrgentResults = false;
         return sentCount;
     }
 
-    void sendHealth(ClusterHealth health) {
-        health.encode(message.clear().writeByte(MessageType.HEALTH));
-        subscribed.forEach(this::send);
+    /** Sends every gateway health and all of its results, which share a packet. */
+    void sendHealth(RelayHealth health, int maxMessageBytes) {
+        health.encodeMessages(maxMessageBytes, part -> subscribed.forEach(gateway -> gateway.link.send(part)));
+        subscribed.forEach(this::sendResults);
+        hasUrgentResults = false;
+        LinkQueues.enforceLimit(subscribed, gateway -> gateway.link, maxQueuedBytes);
     }
 
-    private void send(GatewayPeer gateway) {
-        gateway.link().send(message);
-        if (gateway.link().getQueuedBytes() > MAX_QUEUED_BYTES) {
-            gateway.link().close();
+    private void sendResults(GatewayPeer gateway) {
+        if (!gateway.results.isEmpty()) {
+            gateway.results.splitIntoParts(
+                    gateway.link.getMaxMessageBytes() - 1,
+                    part -> gateway.link.send(
+                            message.clear().writeByte(MessageType.RESULTS).writeBytes(part)));
+            gateway.results.clear();
         }
+        gateway.hasUrgentResults = false;
+    }
+
+    private @Nullable GatewayPeer findByNode(int node) {
+        return node >= 0 && node < byNode.length ? byNode[node] : null;
     }
 }

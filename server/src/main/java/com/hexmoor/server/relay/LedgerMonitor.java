@@ -1,7 +1,7 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -26,14 +26,19 @@ final class LedgerMonitor {
 
     final List<ReplicaPeer> replicas = new ArrayList<>();
 
-    private final int zone;
+    /** The relay has sliced this ledger from the batches after this position. */
+    final long servedSincePosition;
+
+    private final NodeRuntime runtime;
     private final long reportSlackNanos;
     private final long silenceTimeoutNanos;
     private final List<ReplicaPeer> live = new ArrayList<>();
     private @Nullable ReplicaPeer reader;
 
-    LedgerMonitor(ClusterConfig cluster, int zone) {
-        this.zone = zone;
+    LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
+        this.runtime = runtime;
+        this.servedSincePosition = servedSincePosition;
+        ClusterConfig cluster = runtime.getCluster();
         reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
     }
@@ -41,6 +46,11 @@ final class LedgerMonitor {
     @Nullable
     ReplicaPeer getReader() {
         return reader != null && reader.node.link.isOpen() ? reader : null;
+    }
+
+    void removeReplica(ReplicaPeer replica) {
+        replicas.remove(replica);
+        reader = replica.equals(reader) ? null : reader;
     }
 
     void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
@@ -106,8 +116,13 @@ final class LedgerMonitor {
         return chosen;
     }
 
+    private boolean isVoter(ReplicaPeer replica) {
+        return runtime.getCluster().isVoter(replica.node.config.index(), replica.ledger);
+    }
+
     private boolean isHome(ReplicaPeer replica) {
-        return replica.node.config.role() == Role.LEDGER && replica.node.config.zone() == zone;
+        return isVoter(replica)
+                && replica.node.config.zone() == runtime.getSelf().zone();
     }
 
     private ClusterHealth.Ledger describeHealth() {
@@ -116,10 +131,7 @@ final class LedgerMonitor {
         var liveNodes = new ArrayList<Integer>();
         for (ReplicaPeer replica : live) {
             liveNodes.add(replica.node.config.index());
-            if (replica.node.config.role() == Role.LEDGER
-                    && replica.report != null
-                    && replica.report.serving()
-                    && ++servingCount <= 2) {
+            if (isVoter(replica) && replica.report != null && replica.report.serving() && ++servingCount <= 2) {
                 secondLagNanos = replica.lagNanos;
             }
         }

@@ -1,19 +1,29 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.SectionWriter;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 
-/** A link from a ledger or standby node. Everything for its replicas goes out in one message a tick. */
+/** A link from a ledger or standby node. Everything for its replicas goes out together, once a tick. */
 final class LedgerPeer {
     final Link link;
     final NodeConfig config;
-    final List<ReplicaPeer> replicas;
+    final SectionWriter output;
 
-    /** Control sections for the next message. */
-    final ByteWriter sections = new ByteWriter();
+    /** The replicas that the node has attached to this relay. */
+    final List<ReplicaPeer> replicas = new ArrayList<>();
+
+    final Int2ObjectHashMap<ReplicaPeer> replicasByLedger = new Int2ObjectHashMap<>();
+
+    /** The relay has served all of the node's attached ledgers since this position. */
+    long servedSincePosition;
 
     long sentNanos;
     boolean sentLive;
@@ -21,19 +31,25 @@ final class LedgerPeer {
     LedgerPeer(Link link, NodeConfig config) {
         this.link = link;
         this.config = config;
-        replicas = config.ledgers().stream()
-                .map(ledger -> new ReplicaPeer(this, ledger))
-                .toList();
+        output = new SectionWriter(link, MessageType.FEED);
     }
 
-    ReplicaPeer getReplica(int ledger) {
+    /** A slice ends only with a batch, which may take the rest of a message. */
+    int getMaxSliceBytes() {
+        return Math.min(output.getMaxPayloadBytes(), link.getMaxMessageBytes() / 4);
+    }
+
+    /** Returns whether no client waits for this node, so that its messages may be few and large. */
+    boolean isPassiveStandby() {
+        if (config.role() != Role.STANDBY) {
+            return false;
+        }
         for (int index = 0; index < replicas.size(); index++) {
-            if (replicas.get(index).ledger == ledger) {
-                return replicas.get(index);
+            if (replicas.get(index).publishing) {
+                return false;
             }
         }
-        throw new IllegalStateException("node " + config.id() + " sent a section for ledger index=" + ledger
-                + ", which this relay's configuration does not place there");
+        return !output.hasOutput();
     }
 
     boolean hasOutput() {
@@ -42,7 +58,7 @@ final class LedgerPeer {
                 return true;
             }
         }
-        return !sections.isEmpty();
+        return output.hasOutput();
     }
 
     boolean isBehind(LogCursor head) {
@@ -54,11 +70,15 @@ final class LedgerPeer {
         return false;
     }
 
-    void drainTo(LogCursor head, ByteWriter out) {
-        out.writeBytes(sections);
-        sections.clear();
+    void sendOutput(BatchWindow window, boolean live, long nowNanos) {
         for (int index = 0; index < replicas.size(); index++) {
-            replicas.get(index).drainTo(head, out);
+            replicas.get(index).writeSections(window.getHead(), nowNanos);
         }
+        output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
+                .writeBoolean(live)
+                .writeVarint(Math.max(window.getStartPosition(), servedSincePosition));
+        output.flush();
+        sentNanos = nowNanos;
+        sentLive = live;
     }
 }

@@ -3,74 +3,67 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.MessageAssembler;
-import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.wire.Batch;
-import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * A zone's root relay. It slices committed batches for the replicas, carries their reads to each other, and returns
- * outcomes to the gateways. It keeps no durable state and decides nothing that the replicas would not.
- *
- * <p>Output goes out in ticks. A tick follows its cause at once on an idle relay; under load, the next tick waits in
- * proportion to the messages that the last one sent, which caps the message rate.
- */
+/** A relay. This class follows the log, routes messages to the relay's parts, and runs their timers. */
 public final class RelayNode implements Node {
-    private static final long MIN_TICK_NANOS = 1_000_000;
-
-    /** A tick that sends nothing still visits every node, so it may not follow every report. */
-    private static final long SCAN_INTERVAL_NANOS_PER_NODE = 2000;
-
-    private static final long MIN_PROGRESS_INTERVAL_NANOS = 10_000_000;
     private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
     private static final long MAX_PEER_LEAD_NANOS = 60_000_000;
-    private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
     private final NodeRuntime runtime;
+    private final RelayContext context;
     private final LogSubscription log;
     private final MessageAssembler assembler;
     private final Gateways gateways;
-    private final PeerRelays peerRelays;
-    private final Leaves leaves = new Leaves(this);
-    private final BackgroundQueue slicer;
-    private final long messageIntervalNanos;
-    private Zone zone;
+    private FeedServer server;
 
-    /** Whether zone follows the log; until the first batch arrives, it is a placeholder at the log's start. */
+    /** Whether server follows the log; until the first batch arrives, it is a placeholder at the log's start. */
     private boolean following;
 
-    private long nextTickNanos;
-    private long tickNanos = MIN_TICK_NANOS;
     private long nextResultsNanos;
     private long lastHealthNanos;
-    private long nextExpiryNanos;
-    private long tickCount;
 
     public RelayNode(NodeRuntime runtime) {
         this.runtime = runtime;
+        context = RelayContext.createFrom(runtime);
+        gateways = context.gateways();
         log = new LogSubscription(runtime);
         assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
-        gateways = new Gateways(runtime.getCluster().nodes().size());
-        slicer = runtime.createBackgroundQueue("slicer");
-        peerRelays = new PeerRelays(runtime);
-        messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(runtime.getCluster());
-        zone = new Zone(runtime, gateways, slicer, LogCursor.START);
+        server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
-        runtime.registerMetric("hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> tickCount);
+        runtime.registerMetric(
+                "hexmoor_relay_ticks_total", "Ticks that sent slices or reads.", () -> server.sender.tickCount);
+        runtime.registerMetric(
+                "hexmoor_relay_ledgers",
+                "Ledgers that this relay slices.",
+                () -> server.peers.getServedLedgers().cardinality());
         runtime.registerMetric(
                 "hexmoor_relay_waiting_transfers",
                 "Operations whose reads are incomplete.",
-                () -> zone.evaluator.graph.getUndecidedCount());
-        runtime.registerMetric(
-                "hexmoor_relay_deferred_reads_total", "Chain links evaluated.", () -> zone.evaluator.linkCount);
+                () -> server.exchange.table.getOperationCount());
+        if (server.role instanceof LeafRole) {
+            runtime.registerMetric(
+                    "hexmoor_relay_leaf_links",
+                    "Ledger nodes on this leaf.",
+                    () -> server.peers.getNodes().size());
+        } else {
+            runtime.registerMetric(
+                    "hexmoor_relay_deferred_reads_total",
+                    "Chain links evaluated.",
+                    () -> ((Evaluator) server.exchange).receivedLinkCount);
+        }
     }
 
     @Override
@@ -84,7 +77,10 @@ public final class RelayNode implements Node {
         switch (type) {
             case MessageType.BATCHES -> {
                 long committedPosition = message.readVarint();
-                if (log.onHeard(link, committedPosition, nowNanos)) {
+                if (server.isSlicerBacklogged()) {
+                    // The sequencer does not wait for the relay, so the subscription ends until the slicer catches up.
+                    link.close();
+                } else if (log.onHeard(link, committedPosition, nowNanos)) {
                     onBatches(committedPosition, message, nowNanos);
                 }
             }
@@ -93,16 +89,10 @@ public final class RelayNode implements Node {
                     skipToNewest("the sequencer cannot continue from the relay's position");
                 }
             }
-            case MessageType.PUBLICATION -> zone.onPublication(link, message, nowNanos);
-            case MessageType.MULTIPLEXED -> leaves.onMultiplexed(link, message);
-            case MessageType.SHARED_OUTCOMES -> peerRelays.onSharedOutcomes(message, nowNanos);
+            case MessageType.PUBLICATION -> server.onNodeMessage(link, message, nowNanos);
+            case MessageType.EXCHANGE -> server.onRelayMessage(link, message, nowNanos);
             case MessageType.SUBSCRIBE_RESULTS -> gateways.subscribe(link, message.readLong());
-            case MessageType.READ_BALANCES -> {
-                GatewayPeer gateway = gateways.findByLink(link);
-                if (gateway != null) {
-                    zone.balances.addRequest(gateway, message);
-                }
-            }
+            case MessageType.READ_BALANCES -> server.balances.addRequest(link, message, nowNanos);
             default -> throw new IllegalStateException("unexpected message type=" + type);
         }
     }
@@ -111,40 +101,57 @@ public final class RelayNode implements Node {
     public void onClosed(Link link) {
         assembler.onClosed(link);
         gateways.remove(link);
-        leaves.onClosed(link);
-        zone.removeNode(link);
+        server.peers.removeNode(link);
+        lastHealthNanos = 0;
+    }
+
+    @Override
+    public void onClusterChanged(ClusterConfig previous) {
+        context.ticks().setCluster(runtime.getCluster());
+        server.peers.updateAssignment();
         lastHealthNanos = 0;
     }
 
     @Override
     public long doWork(long nowNanos) {
-        if (peerRelays.getLeadNanos(zone.getReceivedCursor().position(), nowNanos) > MAX_PEER_LEAD_NANOS) {
+        long receivedPosition = server.getReceivedCursor().position();
+        if (server.role.getLeadNanos(receivedPosition, nowNanos) > MAX_PEER_LEAD_NANOS) {
             log.leaveSlowSequencer(nowNanos);
         }
-        long deadline = log.doWork(following ? zone.getReceivedCursor().position() : LogSubscription.NEWEST, nowNanos);
-        deadline = Math.min(deadline, assembler.doWork(nowNanos));
-        if (following && zone.advance()) {
-            deadline = nowNanos;
+        long deadline = assembler.doWork(nowNanos);
+        if (!server.isSlicerBacklogged()) {
+            deadline = Math.min(deadline, log.doWork(following ? receivedPosition : LogSubscription.NEWEST, nowNanos));
         }
-        peerRelays.applyThrough(getPosition(), zone.evaluator);
-        deadline = Math.min(deadline, Math.min(maintainGraph(nowNanos), sendHealth(nowNanos)));
-        deadline = Math.min(deadline, Math.min(sendResults(nowNanos), sendFeeds(nowNanos)));
-        leaves.flush();
-        return deadline;
+        context.ticks().updateLoad(nowNanos);
+        if (following) {
+            deadline = Math.min(deadline, server.advance(nowNanos));
+        }
+        deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
+        deadline = Math.min(deadline, sendToGateways(nowNanos));
+        boolean live = followsLog(nowNanos) && server.role.hasLiveRoot(nowNanos);
+        return Math.min(deadline, server.sender.sendIfDue(live, nowNanos));
     }
 
     @Override
     public NodeStatus getStatus() {
-        boolean live = isLive(runtime.getNanoTime());
-        List<String> problems = live ? List.of() : List.of("it waits for a sequencer that is in contact with a leader");
-        return new NodeStatus(live, false, getPosition(), List.of(), problems);
+        long nowNanos = runtime.getNanoTime();
+        var problems = new ArrayList<String>();
+        if (!followsLog(nowNanos)) {
+            problems.add("it waits for a sequencer that is in contact with a leader");
+        } else if (!server.role.hasLiveRoot(nowNanos)) {
+            problems.add("it waits for "
+                    + new RelayTree(runtime.getCluster())
+                            .getRoot(runtime.getSelf().zone())
+                            .id());
+        }
+        return new NodeStatus(problems.isEmpty(), false, getPosition(), List.of(), problems);
     }
 
     private long getPosition() {
-        return zone.window.getHead().position();
+        return server.window.getHead().position();
     }
 
-    private boolean isLive(long nowNanos) {
+    private boolean followsLog(long nowNanos) {
         return following && log.isLive(nowNanos);
     }
 
@@ -154,21 +161,22 @@ public final class RelayNode implements Node {
             Batch batch = Batch.decode(message);
             if (!following) {
                 following = true;
-                if (!batch.start().equals(zone.getReceivedCursor())) {
-                    zone.close();
-                    zone = new Zone(runtime, gateways, slicer, batch.start());
+                if (!batch.start().equals(server.getReceivedCursor())) {
+                    server.close();
+                    server = new FeedServer(context, batch.start());
                 }
             }
             // A new subscription may overlap the one that it replaces.
-            if (batch.end().position() > zone.getReceivedCursor().position()) {
-                if (!batch.start().equals(zone.getReceivedCursor())) {
+            if (batch.end().position() > server.getReceivedCursor().position()) {
+                if (!batch.start().equals(server.getReceivedCursor())) {
                     skipToNewest("a batch does not continue the relay's position");
                     return;
                 }
-                zone.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
+                server.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
             }
         }
-        if (following && committedPosition - getPosition() > Math.max(zone.windowPositions, 1 << 16)) {
+        if (following
+                && committedPosition - getPosition() > Math.max(context.limits().windowPositions(), 1 << 16)) {
             skipToNewest("the relay is too far behind the log");
         }
     }
@@ -180,55 +188,25 @@ public final class RelayNode implements Node {
         log.restart();
     }
 
-    private long maintainGraph(long nowNanos) {
-        if (nowNanos >= nextExpiryNanos) {
-            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
-            zone.evaluator.graph.drain();
-            zone.evaluator.forgetExpired();
-        }
-        return zone.evaluator.graph.rescanIfDue(nowNanos);
-    }
-
-    private long sendHealth(long nowNanos) {
-        boolean busy = nowNanos - zone.window.getHeadNanos() < IDLE_HEALTH_INTERVAL_NANOS;
-        long intervalNanos = busy ? BUSY_HEALTH_INTERVAL_NANOS : IDLE_HEALTH_INTERVAL_NANOS;
-        if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + intervalNanos) {
-            lastHealthNanos = nowNanos;
-            gateways.sendHealth(zone.updateHealth(nowNanos));
-        }
-        return lastHealthNanos + intervalNanos;
-    }
-
-    private long sendResults(long nowNanos) {
-        if (!gateways.hasResults()) {
-            return Long.MAX_VALUE;
-        }
+    private long sendToGateways(long nowNanos) {
+        boolean busy = nowNanos - server.window.getHeadNanos() < IDLE_HEALTH_INTERVAL_NANOS;
+        long healthIntervalNanos = busy ? BUSY_HEALTH_INTERVAL_NANOS : IDLE_HEALTH_INTERVAL_NANOS;
         if (nowNanos < nextResultsNanos) {
-            return nextResultsNanos;
+            return gateways.hasUrgentResults() || server.exchange.hasUnsentMerges()
+                    ? nextResultsNanos
+                    : Math.max(nextResultsNanos, lastHealthNanos + healthIntervalNanos);
         }
-        nextResultsNanos = nowNanos + Math.max(MIN_TICK_NANOS, 2L * gateways.sendResults() * messageIntervalNanos);
-        return Long.MAX_VALUE;
-    }
-
-    private long sendFeeds(long nowNanos) {
-        if (nowNanos < nextTickNanos) {
-            return nextTickNanos;
+        server.exchange.drainMerges();
+        if (gateways.hasUrgentResults()) {
+            // Each gateway receives such a message from every relay.
+            int messageCount =
+                    Math.max(gateways.sendUrgentResults(), context.ticks().getRelayCount());
+            nextResultsNanos = nowNanos + context.ticks().getResultIntervalNanos(messageCount);
         }
-        long progressIntervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, 4 * tickNanos);
-        int sentCount = zone.sendFeeds(isLive(nowNanos), progressIntervalNanos, nowNanos);
-        peerRelays.send(getPosition(), zone.evaluator);
-        if (sentCount > 0) {
-            tickNanos = Math.max(MIN_TICK_NANOS, sentCount * messageIntervalNanos);
-            tickCount++;
+        if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + healthIntervalNanos) {
+            lastHealthNanos = nowNanos;
+            gateways.sendHealth(server.peers.updateHealth(server.window, nowNanos), runtime.getMaxMessageBytes());
         }
-        nextTickNanos = nowNanos
-                + (sentCount > 0 ? tickNanos : runtime.getCluster().nodes().size() * SCAN_INTERVAL_NANOS_PER_NODE);
-        if (gateways.hasResults()) {
-            return Math.max(nowNanos, nextResultsNanos);
-        }
-        // A node that had no operations in the last batch has yet to be told of it.
-        return nowNanos - zone.window.getHeadNanos() <= progressIntervalNanos
-                ? nowNanos + progressIntervalNanos
-                : Long.MAX_VALUE;
+        return lastHealthNanos + healthIntervalNanos;
     }
 }

@@ -1,24 +1,29 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
+import com.hexmoor.server.wire.SectionWriter;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayDeque;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay knows about one replica over one link. */
 final class ReplicaPeer {
-    /** Results from a replica that has executed through position, which the relay may not have reached. */
-    record Publication(long position, boolean restarts, ByteReader results) {}
+    /** Estimates the operation count of a slice, which the relay does not count. */
+    private static final int TYPICAL_ITEM_BYTES = 44;
+
+    private static final int MAX_TIMED_SLICES = 64;
+
+    private record SentSlice(long endPosition, int byteCount, long sentNanos) {}
 
     final LedgerPeer node;
     final int ledger;
+
+    /** Names the replica on a leaf's link to its root; never {@link FeedProtocol#NO_SUBJECT}. */
+    final int number;
 
     // The feed to the replica.
     long subscriptionNumber;
@@ -32,19 +37,22 @@ final class ReplicaPeer {
     LogCursor backfillCursor;
 
     boolean accepted;
-
     final ResultStream results = new ResultStream();
     final ByteWriter balanceReads = new ByteWriter();
 
     // The replica's publication.
     boolean publishing;
 
-    /** Whether chains are intact: a publication has restarted them since publishing was turned on. */
-    boolean synchronizedChains;
+    /** Whether a publication has restarted since publishing was turned on. */
+    boolean hasRestarted;
 
-    final Long2ObjectHashMap<AccountQueue> chains = new Long2ObjectHashMap<>();
-    final ArrayDeque<Publication> heldPublications = new ArrayDeque<>();
-    long heldBytes;
+    /** The executed position of the last publication that was applied. */
+    long publishedPosition;
+
+    /** Used on a root only. */
+    final ChainSet chains = new ChainSet();
+
+    final PublicationQueue heldPublications = new PublicationQueue();
 
     /** When this replica was last needed as a second publisher. */
     long neededNanos;
@@ -60,13 +68,25 @@ final class ReplicaPeer {
     /** The monitor's latest estimate. */
     long lagNanos;
 
-    ReplicaPeer(LedgerPeer node, int ledger) {
+    private final ArrayDeque<SentSlice> unansweredSlices = new ArrayDeque<>(2);
+
+    ReplicaPeer(LedgerPeer node, int ledger, int number) {
         this.node = node;
         this.ledger = ledger;
+        this.number = number;
     }
 
     ByteWriter addSection(int kind) {
-        return node.sections.writeByte(kind).writeVarint(ledger);
+        return node.output.addSection(kind, ledger);
+    }
+
+    /** Returns whether the replica has, or is being sent, the operation at position. */
+    boolean needsResult(long position) {
+        if (!accepted) {
+            // A publisher that is still catching up has no feed, and may be unable to reach one without its results.
+            return publishing && position <= publishedPosition;
+        }
+        return backfillCursor == null || position <= backfillCursor.position();
     }
 
     boolean hasOutput() {
@@ -77,20 +97,51 @@ final class ReplicaPeer {
         return slice != null && accepted && slice.getStart().position() < head.position();
     }
 
+    /** Sends the slice before its tick if one more batch could make it exceed a message. */
+    void sendSliceIfLarge(LogCursor head, long nowNanos) {
+        if (slice != null && slice.getByteCount() >= node.getMaxSliceBytes()) {
+            writeSections(head, nowNanos);
+            node.output.flush();
+        }
+    }
+
     /** Writes the pending sections. The slice comes first, because the others refer to its positions. */
-    void drainTo(LogCursor head, ByteWriter out) {
+    void writeSections(LogCursor head, long nowNanos) {
+        SectionWriter out = node.output;
         LogCursor end = backfillCursor == null ? head : backfillCursor;
         if (slice != null && isBehind(end)) {
-            slice.drainTo(end, out.writeByte(FeedProtocol.SLICE).writeVarint(ledger));
+            if (publishing && slice.getByteCount() > 0 && unansweredSlices.size() < MAX_TIMED_SLICES) {
+                unansweredSlices.add(new SentSlice(end.position(), slice.getByteCount(), nowNanos));
+            }
+            slice.drainTo(end, out.addSection(FeedProtocol.SLICE, ledger, slice.getByteCount()));
         }
         if (!results.isEmpty()) {
-            results.drainTo(
-                    out.writeByte(FeedProtocol.RESULTS).writeVarint(ledger).writeVarint(results.getByteCount()));
+            results.splitIntoParts(
+                    out.getMaxPayloadBytes(),
+                    part -> out.addSection(FeedProtocol.RESULTS, ledger, part.getLength())
+                            .writeBytes(part));
+            results.clear();
         }
         if (!balanceReads.isEmpty()) {
-            out.writeByte(FeedProtocol.READ_BALANCES).writeVarint(ledger).writeVarint(head.position());
-            out.writeVarint(balanceReads.getLength()).writeBytes(balanceReads);
+            out.addSection(FeedProtocol.READ_BALANCES, ledger, balanceReads.getLength())
+                    .writeVarint(head.position())
+                    .writeBytes(balanceReads);
             balanceReads.clear();
         }
+    }
+
+    void recordExecution(long executedPosition, StageTimes stages, long nowNanos) {
+        while (!unansweredSlices.isEmpty() && unansweredSlices.element().endPosition <= executedPosition) {
+            SentSlice sent = unansweredSlices.remove();
+            stages.onExecuted(nowNanos - sent.sentNanos, Math.ceilDiv(sent.byteCount, TYPICAL_ITEM_BYTES));
+        }
+    }
+
+    void resetPublication(boolean isPublishing) {
+        publishing = isPublishing;
+        hasRestarted = false;
+        publishedPosition = 0;
+        heldPublications.trimTo(0);
+        unansweredSlices.clear();
     }
 }

@@ -5,75 +5,93 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.Slice;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A batch split by ledger. Splitting is the relay's only work on every byte of the log, so it runs on a background
- * thread, and the node thread copies whole runs. Instances are reused.
+ * A batch split by ledger. Splitting is a relay's only work on each record, so it runs on a background thread, and the
+ * node thread copies whole runs. Instances are reused.
  */
 final class SlicedBatch {
-    /** The values of each multi-ledger operation: position, layout or offset in the batch's array, and packed ledgers. */
-    final LongArrayList multiLedgerOperations = new LongArrayList();
+    private static final class Run {
+        /** The ledger's slice items, less the first one's position delta. */
+        final ByteWriter items = new ByteWriter(64);
 
-    /** The ledgers that have operations. */
-    final IntArrayList ledgers = new IntArrayList();
-
-    /** By ledger: its slice items, less the first one's position delta. */
-    private final ByteWriter[] runs;
-
-    private final long[] firstPositions;
-    private final long[] lastPositions;
-    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
-    private final ByteReader reader = new ByteReader();
-    private final Operation operation = new Operation();
-    private boolean packsLayouts;
-
-    SlicedBatch(int ledgerCount) {
-        runs = new ByteWriter[ledgerCount];
-        Arrays.setAll(runs, ledger -> new ByteWriter(64));
-        firstPositions = new long[ledgerCount];
-        lastPositions = new long[ledgerCount];
+        long firstPosition;
+        long lastPosition;
     }
 
-    /** packsLayouts also decodes the multi-ledger operations, to give each a {@link CheckLayout} if it fits. */
-    void split(Batch batch, boolean packsLayouts) {
-        this.packsLayouts = packsLayouts;
-        ledgers.forEachInt(ledger -> runs[ledger].clear());
-        ledgers.clear();
-        multiLedgerOperations.clear();
+    /** On a root all multi-ledger operations, and on a leaf those that name one of its ledgers. */
+    final List<PendingOperation> multiLedgerOperations = new ArrayList<>();
+
+    /** The served ledgers that have operations. */
+    final IntArrayList ledgers = new IntArrayList();
+
+    final BitSet servedLedgers;
+
+    /** By ledger; null unless it is served. */
+    private final @Nullable Run[] runs;
+
+    private final boolean isRoot;
+    private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
+    private final ByteReader reader = new ByteReader();
+    private final Operation decoded = new Operation();
+
+    /** servedLedgers must not change. */
+    SlicedBatch(BitSet servedLedgers, boolean isRoot) {
+        this.servedLedgers = servedLedgers;
+        this.isRoot = isRoot;
+        runs = new Run[servedLedgers.length()];
+        servedLedgers.stream().forEach(ledger -> runs[ledger] = new Run());
+    }
+
+    void split(Batch batch) {
         Slice.visitRecords(batch, participants, this::addRecord);
     }
 
+    void clear() {
+        ledgers.forEachInt(ledger -> getRun(ledger).items.clear());
+        ledgers.clear();
+        multiLedgerOperations.clear();
+    }
+
     void copyRun(int ledger, long timeMillis, Slice target) {
-        ByteWriter run = runs[ledger];
-        target.addRun(firstPositions[ledger], lastPositions[ledger], timeMillis, run.getArray(), 0, run.getLength());
+        Run run = getRun(ledger);
+        target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
+    }
+
+    private Run getRun(int ledger) {
+        return Objects.requireNonNull(runs[ledger]);
     }
 
     private void addRecord(long position, byte[] bytes, int offset, int length, int participantCount) {
+        boolean isServed = false;
         for (int index = 0; index < participantCount; index++) {
             int ledger = participants[index];
-            ByteWriter run = runs[ledger];
-            if (run.isEmpty()) {
-                ledgers.addInt(ledger);
-                firstPositions[ledger] = position;
-            } else {
-                run.writeVarint(position - lastPositions[ledger]);
+            Run run = ledger < runs.length ? runs[ledger] : null;
+            if (run != null) {
+                isServed = true;
+                if (run.items.isEmpty()) {
+                    ledgers.addInt(ledger);
+                    run.firstPosition = position;
+                } else {
+                    run.items.writeVarint(position - run.lastPosition);
+                }
+                run.items.writeBytes(bytes, offset, length);
+                run.lastPosition = position;
             }
-            run.writeBytes(bytes, offset, length);
-            lastPositions[ledger] = position;
         }
-        if (participantCount > 1) {
-            long packedLedgers = ReadMerges.packLedgers(participants, participantCount);
-            long layout = CheckLayout.NOT_PACKED;
-            if (packsLayouts && packedLedgers != 0) {
-                Batch.decodeRecord(reader.wrap(bytes, offset, length), operation);
-                layout = CheckLayout.pack(operation);
+        if (participantCount > 1 && (isRoot || isServed)) {
+            var operation = new PendingOperation(position, participants, participantCount);
+            if (isRoot) {
+                Batch.decodeRecord(reader.wrap(bytes, offset, length), decoded);
+                operation.setChecks(decoded);
             }
-            multiLedgerOperations.addLong(position);
-            multiLedgerOperations.addLong(layout == CheckLayout.NOT_PACKED ? offset : layout);
-            multiLedgerOperations.addLong(packedLedgers);
+            multiLedgerOperations.add(operation);
         }
     }
 }

@@ -1,15 +1,16 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.input.BalanceReader;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ final class FeedClient {
         restartsPublication = true;
     }
 
-    /** Handles one section of a message from relay, and consumes its body. */
+    /** Handles one section of a message from relay. */
     void onSection(Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
         switch (kind) {
             case FeedProtocol.SLICE -> {
@@ -60,18 +61,18 @@ final class FeedClient {
                 }
             }
             case FeedProtocol.RESULTS -> {
-                ByteReader results = message.readSection();
                 if (relay == source) {
-                    replica.inbox.addResults(results);
+                    replica.inbox.addResults(message);
                 } else {
-                    replica.engine.applyResults(results);
+                    replica.engine.applyResults(message);
                 }
             }
             case FeedProtocol.READ_BALANCES -> {
                 var request = new BalanceReader.Request(
                         message.readVarint(),
                         // A copy, because a read that waits would retain the whole message.
-                        new ByteReader(message.readSizedBytes()),
+                        new ByteReader(Arrays.copyOfRange(
+                                message.getArray(), message.getOffset(), message.getOffset() + message.getRemaining())),
                         balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()));
                 if (!replica.isRecovering() && replica.inbox.getByteCount() < maxInboxBytes) {
                     replica.inbox.add(
@@ -116,7 +117,9 @@ final class FeedClient {
                 && cursor.position() >= preferred.windowStart
                 && replica.inbox.getByteCount() <= maxInboxBytes / 2
                 && nowNanos >= nextSubscribeNanos;
-        if (source != null && source != preferred && (canSubscribe || !source.isLive(nowNanos))) {
+        if (source != null
+                && source != preferred
+                && (canSubscribe || !source.isLive(nowNanos) || !source.isAttached(ledger))) {
             unsubscribe();
         }
         if (source == null && preferred != null && canSubscribe) {
@@ -132,34 +135,40 @@ final class FeedClient {
         for (RelayConnection relay : subscribers) {
             restartsPublication |= replica.repair.needsRepublication(relay.windowStart);
         }
-        subscribers.removeIf(relay -> !relay.link.isOpen());
+        subscribers.removeIf(relay -> !relay.isAttached(ledger));
 
-        if (restartsPublication) {
+        // A restart repeats the whole backlog, so it waits until the last one has left the queue of some relay.
+        boolean restarts = restartsPublication && !subscribers.stream().allMatch(RelayConnection::isCongested);
+        if (restarts) {
+            restartsPublication = false;
             engine.restartPublication();
             replica.repair.onRepublished();
         }
         ResultStream results = engine.collectPublication(!subscribers.isEmpty());
-        if (restartsPublication || !results.isEmpty()) {
+        if (restarts || !results.isEmpty()) {
+            Publication.ChainMode mode = restarts ? Publication.ChainMode.RESTART : Publication.ChainMode.CONTINUE;
             for (RelayConnection relay : subscribers) {
-                ByteWriter out = relay.addSection(FeedProtocol.PUBLISH, ledger);
-                out.writeVarint(engine.getCursor().position()).writeBoolean(restartsPublication);
-                results.copyTo(out.writeVarint(results.getByteCount()));
+                Publication.encode(relay.output, ledger, engine.getCursor().position(), mode, results);
             }
         }
         results.clear();
-        restartsPublication = false;
-        balanceAnswers.keySet().removeIf(relay -> !relay.link.isOpen());
+        balanceAnswers.keySet().removeIf(relay -> !relay.isAttached(ledger));
         balanceAnswers.forEach((relay, answers) -> {
             if (!answers.isEmpty()) {
-                answers.drainTo(relay.addSection(FeedProtocol.BALANCES, ledger).writeVarint(answers.getByteCount()));
+                answers.splitIntoParts(
+                        relay.output.getMaxPayloadBytes(),
+                        part -> relay.output
+                                .addSection(FeedProtocol.BALANCES, ledger, part.getLength())
+                                .writeBytes(part));
+                answers.clear();
             }
         });
     }
 
     private void unsubscribe() {
-        if (source != null) {
+        if (source != null && source.isAttached(ledger)) {
             source.addSection(FeedProtocol.UNSUBSCRIBE, ledger);
-            source = null;
         }
+        source = null;
     }
 }

@@ -1,72 +1,55 @@
 package com.hexmoor.server.replica;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.runtime.CoalescedMessage;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.MessageType;
-import java.util.List;
+import com.hexmoor.server.wire.SectionWriter;
+import java.util.BitSet;
 
 /** A ledger node's link to one relay, and what the relay last said. A new link gets a new instance. */
 final class RelayConnection {
-    private final List<NodeConfig> routes;
-    private final int routeIndex;
-
-    /** Whether the root has answered on this route, and has not gone silent since. */
-    private boolean routeWorks;
-
     final Link link;
+    final SectionWriter output;
     final long createdNanos;
+
+    /** The ledgers whose replicas report to this relay. */
+    final BitSet attachedLedgers = new BitSet();
+
     long windowStart;
 
-    private final CoalescedMessage message;
+    /** When the relay was last heard, on this link or an earlier one, or else when the first link was opened. */
+    long silentSinceNanos;
+
     private final long silenceTimeoutNanos;
-    private long silentSinceNanos;
+    private final long maxQueuedBytes;
     private long liveSinceNanos;
     private long liveUntilNanos;
+    private long uncongestedNanos;
 
-    /** Connects through the relay at routeIndex of routes, which all lead to one root. */
-    RelayConnection(NodeRuntime runtime, List<NodeConfig> routes, int routeIndex) {
-        this.routes = routes;
-        this.routeIndex = routeIndex;
-        link = runtime.connect(routes.get(routeIndex).index());
-        message = new CoalescedMessage(link, MessageType.PUBLICATION);
+    RelayConnection(NodeRuntime runtime, int relayIndex) {
+        link = runtime.connect(relayIndex);
+        output = new SectionWriter(link, MessageType.PUBLICATION);
         createdNanos = runtime.getNanoTime();
+        silentSinceNanos = createdNanos;
+        uncongestedNanos = createdNanos;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster());
+        maxQueuedBytes = Math.clamp(runtime.getMemoryBytes() / 32, 1 << 20, 32 << 20);
     }
 
-    /** Returns the successor of this closed connection: by the next route unless this one worked. */
-    RelayConnection reconnect(NodeRuntime runtime) {
-        return new RelayConnection(runtime, routes, routeWorks ? 0 : (routeIndex + 1) % routes.size());
-    }
-
-    /** Records a message whose header says whether the relay is following the log. */
-    void onHeard(boolean live, long nowNanos) {
-        routeWorks = true;
-        restartSilenceTimer(nowNanos);
+    /** Handles the body of a STATUS section. */
+    void onStatus(ByteReader body, long nowNanos) {
         if (!isLive(nowNanos)) {
             liveSinceNanos = nowNanos;
         }
-        liveUntilNanos = live ? nowNanos + silenceTimeoutNanos : 0;
-    }
-
-    void restartSilenceTimer(long nowNanos) {
+        liveUntilNanos = body.readBoolean() ? nowNanos + silenceTimeoutNanos : 0;
+        windowStart = body.readVarint();
         silentSinceNanos = nowNanos;
     }
 
-    /**
-     * Closes the link if its leaf may be paused and there is another. A route on which the root has yet to answer gets
-     * the whole link timeout, so a slow or paused root makes a node move only once.
-     */
-    void closeIfSilent(long nowNanos) {
-        if (routeWorks && routes.size() > 1 && nowNanos - silentSinceNanos > 2 * silenceTimeoutNanos) {
-            routeWorks = false;
-            link.close();
-        }
-    }
-
+    /** Returns whether the relay follows the log, and its zone has a root that does. */
     boolean isLive(long nowNanos) {
         return nowNanos < liveUntilNanos && link.isOpen();
     }
@@ -76,12 +59,26 @@ final class RelayConnection {
         return isLive(nowNanos) ? nowNanos - liveSinceNanos : -1;
     }
 
-    /** Starts a section of the next message, and returns the writer for its body. */
-    ByteWriter addSection(int kind, int ledger) {
-        return message.getWriter().writeByte(kind).writeVarint(ledger);
+    boolean isAttached(int ledger) {
+        return link.isOpen() && attachedLedgers.get(ledger);
     }
 
-    void flush() {
-        message.flush();
+    boolean isCongested() {
+        return link.getQueuedBytes() > maxQueuedBytes;
+    }
+
+    /** Starts a short section of the next message, and returns the writer for its body. */
+    ByteWriter addSection(int kind, int ledger) {
+        return output.addSection(kind, ledger);
+    }
+
+    /** A restarted publication may exceed the queue's limit, so the link closes only if the relay does not read it. */
+    void flush(long nowNanos) {
+        if (!isCongested()) {
+            uncongestedNanos = nowNanos;
+        } else if (nowNanos - uncongestedNanos > 4 * silenceTimeoutNanos) {
+            link.close();
+        }
+        output.flush();
     }
 }

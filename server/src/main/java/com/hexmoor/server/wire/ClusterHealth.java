@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One relay's view of every replica, for admission control and for routing queries.
+ * The relays' merged view of every replica, for admission control and for routing queries.
  *
- * @param position the last position that the relay has sliced
+ * @param position the last position that a relay has sliced
  * @param ledgers by ledger index
  */
 public record ClusterHealth(long position, List<Ledger> ledgers) {
@@ -37,36 +37,19 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                 List<Integer> liveNodes) {
             this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
         }
-    }
 
-    /**
-     * How much more work a ledger can take.
-     *
-     * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
-     *     the lag, it does not grow while the replicas are silent.
-     * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
-     */
-    public record Load(int backlogMillis, long freeAccountCount, long accountPosition) {
-        public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
-    }
-
-    public void encode(ByteWriter out) {
-        out.writeVarint(position).writeVarint(ledgers.size());
-        for (Ledger ledger : ledgers) {
-            out.writeBoolean(ledger.available).writeVarint(ledger.lagMillis).writeBoolean(ledger.saturated);
-            out.writeVarint(ledger.load.backlogMillis);
-            out.writeVarint(ledger.load.freeAccountCount).writeVarint(ledger.load.accountPosition);
-            out.writeVarint(ledger.saturatedAccounts.size());
-            ledger.saturatedAccounts.forEach(out::writeVarint);
-            out.writeVarint(ledger.liveNodes.size());
-            ledger.liveNodes.forEach(out::writeVarint);
+        void encode(ByteWriter out) {
+            out.writeBoolean(available).writeVarint(lagMillis).writeBoolean(saturated);
+            out.writeVarint(load.backlogMillis)
+                    .writeVarint(load.freeAccountCount)
+                    .writeVarint(load.accountPosition);
+            out.writeVarint(saturatedAccounts.size());
+            saturatedAccounts.forEach(out::writeVarint);
+            out.writeVarint(liveNodes.size());
+            liveNodes.forEach(out::writeVarint);
         }
-    }
 
-    public static ClusterHealth decode(ByteReader in) {
-        long position = in.readVarint();
-        var ledgers = new ArrayList<Ledger>();
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+        static Ledger decode(ByteReader in) {
             var ledger = new Ledger(
                     in.readBoolean(),
                     in.readVarintAsInt(),
@@ -80,8 +63,18 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.liveNodes.add(in.readVarintAsInt());
             }
-            ledgers.add(ledger);
+            return ledger;
         }
-        return new ClusterHealth(position, ledgers);
+    }
+
+    /**
+     * How much more work a ledger can take.
+     *
+     * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
+     *     the lag, it does not grow while the replicas are silent.
+     * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
+     */
+    public record Load(int backlogMillis, long freeAccountCount, long accountPosition) {
+        public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

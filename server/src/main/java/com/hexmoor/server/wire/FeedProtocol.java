@@ -3,39 +3,47 @@ package com.hexmoor.server.wire;
 import com.hexmoor.server.config.ClusterConfig;
 
 /**
- * The sections of the messages between a relay and a ledger node. A section is a kind byte, a varint ledger and a body.
- *
- * <pre>
- * FEED:        type, varint window start, live byte, sections
- * PUBLICATION: type, sections
- * </pre>
+ * The kinds of {@link SectionWriter} sections in FEED and PUBLICATION messages, whose subject is a ledger. EXCHANGE
+ * messages between relays use some of them, as noted.
  */
 public final class FeedProtocol {
+    /** The subject of a section that concerns no replica. */
+    public static final int NO_SUBJECT = 0;
+
+    /** Feed: whether the relay is live, then the varint start of its window. Root to leaf: only the first. */
+    public static final int STATUS = 0;
+
     /** Feed: a {@link Slice}. */
     public static final int SLICE = 1;
-    /** Feed: varint byte count, a {@link ResultStream} of other ledgers' reads and of outcomes. */
+
+    /** Feed: a {@link ResultStream} of other ledgers' reads and of outcomes. */
     public static final int RESULTS = 2;
-    /** Feed: varint position, varint byte count, then pairs of varint token and varint account. */
+
+    /** Feed: varint position, then pairs of varint token and varint account. */
     public static final int READ_BALANCES = 3;
+
     /** Feed: varint subscription number. Slices follow from the subscribed cursor. */
     public static final int SUBSCRIBED = 4;
     /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
     public static final int SUBSCRIPTION_ENDED = 5;
-    /** Feed: a byte that says whether the replica is to publish to this relay. */
+    /** Feed: a byte that says whether the replica is to publish to this relay. Root to leaf: all restart. */
     public static final int SET_PUBLISHING = 6;
     /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
     public static final int DIVERGED = 7;
 
-    /** Publication: varint subscription number, {@link LogCursor}. */
+    /** Publication: varint subscription number, {@link LogCursor}. Without a body, a leaf's first section. */
     public static final int SUBSCRIBE = 11;
     /** Publication: no body. */
     public static final int UNSUBSCRIBE = 12;
-    /** Publication: varint executed position, a byte that discards earlier chains, varint byte count, results. */
+    /** Publication, and between relays: a {@link Publication}. */
     public static final int PUBLISH = 13;
-    /** Publication: varint byte count, a {@link ResultStream} of balances. */
+    /** Publication: a {@link ResultStream} of balances. */
     public static final int BALANCES = 14;
     /** Publication: a {@link ReplicaReport}. */
     public static final int REPORT = 15;
+
+    /** Publication: no body. The relay forgets the replica, which any other section attaches. */
+    public static final int DETACH = 16;
 
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 

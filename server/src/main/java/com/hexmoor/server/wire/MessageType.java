@@ -35,12 +35,13 @@ public final class MessageType {
     /** Relay to gateway; see {@link ResultStream}. */
     public static final int RESULTS = 51;
 
-    /** Relay to gateway: a {@link ClusterHealth}. */
+    /** Relay to gateway: a {@link RelayHealth}. */
     public static final int HEALTH = 52;
 
     /**
-     * Gateway to relay: varint minPosition, then items of varint token, varint ledger and varint account. All items
-     * are read at one position, at least minPosition. Each is answered by itself in RESULTS, or never.
+     * Gateway to relay: varint minPosition, varint target position, varint nanoseconds to wait for that target, then
+     * items of varint token, varint ledger and varint account. All items are read at one position, at least minPosition.
+     * Each is answered by itself in RESULTS, or never.
      */
     public static final int READ_BALANCES = 53;
 
@@ -50,11 +51,8 @@ public final class MessageType {
     /** Ledger node to relay. */
     public static final int PUBLICATION = 61;
 
-    /** Relay to relay. */
-    public static final int SHARED_OUTCOMES = 62;
-
-    /** Between a root relay and a leaf relay: the FEED and PUBLICATION messages of the leaf's ledger nodes. */
-    public static final int MULTIPLEXED = 69;
+    /** Between a root relay and a leaf or another root; see {@link FeedProtocol}. */
+    public static final int EXCHANGE = 62;
 
     /**
      * Any node to ledger node: varint ledger, varint ledger of the reply, varint send time on the sender's clock, then

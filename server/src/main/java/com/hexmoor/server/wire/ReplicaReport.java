@@ -22,6 +22,8 @@ public record ReplicaReport(
         List<Hash> hashes,
         int coldCheckDelayMillis,
         long freeAccountCount) {
+    private static final int MAX_VARINT_BYTES = 10;
+
     /** Creates the report of a replica with no cold check and no limit on its accounts. */
     public ReplicaReport(
             long executedPosition,
@@ -42,12 +44,14 @@ public record ReplicaReport(
     /** A hash that every replica of the ledger has at position. */
     public record Hash(long position, Scope scope, long value) {}
 
+    /** Omits the saturated accounts that could exceed maxAccountBytes. */
     @SuppressWarnings("EnumOrdinal") // Scope documents it as the encoding.
-    public void encode(ByteWriter out) {
+    public void encode(ByteWriter out, int maxAccountBytes) {
         out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
         out.writeVarint(coldCheckDelayMillis).writeVarint(freeAccountCount);
-        out.writeVarint(saturatedAccounts.size());
-        saturatedAccounts.forEach(out::writeVarint);
+        int accountCount = Math.min(saturatedAccounts.size(), maxAccountBytes / MAX_VARINT_BYTES);
+        out.writeVarint(accountCount);
+        saturatedAccounts.subList(0, accountCount).forEach(out::writeVarint);
         out.writeVarint(hashes.size());
         hashes.forEach(hash ->
                 out.writeVarint(hash.position).writeByte(hash.scope.ordinal()).writeLong(hash.value));

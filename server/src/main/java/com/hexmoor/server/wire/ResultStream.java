@@ -80,6 +80,7 @@ public final class ResultStream {
 
     private final ByteWriter out = new ByteWriter();
     private long lastPosition;
+    private long highestPosition;
 
     public boolean isEmpty() {
         return out.isEmpty();
@@ -87,6 +88,11 @@ public final class ResultStream {
 
     public int getByteCount() {
         return out.getLength();
+    }
+
+    /** Returns the highest position of a record, or 0. */
+    public long getHighestPosition() {
+        return highestPosition;
     }
 
     public void addOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
@@ -157,6 +163,7 @@ public final class ResultStream {
             out.writeSignedVarint(in.readSignedVarint() - (lastPosition << KIND_BITS));
             out.writeBytes(in.getArray(), in.getOffset(), in.getRemaining());
             lastPosition = other.lastPosition;
+            highestPosition = Math.max(highestPosition, other.highestPosition);
         }
     }
 
@@ -199,6 +206,7 @@ public final class ResultStream {
     public void clear() {
         out.clear();
         lastPosition = 0;
+        highestPosition = 0;
     }
 
     /** Passes every remaining record of in to handler. */
@@ -269,6 +277,7 @@ public final class ResultStream {
     private ByteWriter writeHeader(int kind, long position) {
         out.writeSignedVarint((position - lastPosition) << KIND_BITS | kind);
         lastPosition = position;
+        highestPosition = Math.max(highestPosition, position);
         return out;
     }
 }

@@ -22,28 +22,44 @@ class RelayTreeTest {
     @Test
     void aSmallZoneHasOnlyItsRoot() {
         ClusterConfig cluster = createCluster(20);
-        assertThat(new RelayTree(cluster).findRoutes(cluster.findReplicas(19).getFirst(), 1))
-                .containsExactly(cluster.getNode("relay-1"));
+        assertThat(new RelayTree(cluster).computeRoutes(1).get(19)).containsExactly(cluster.getNode("relay-1"));
     }
 
     @Test
-    void theBusiestNodesUseTheRootAndTheRestShareTheLeavesEvenly() {
-        ClusterConfig cluster = createCluster(306);
-        var tree = new RelayTree(cluster);
-        Map<NodeConfig, List<NodeConfig>> nodesByRelay = cluster.findNodes(Role.LEDGER).stream()
-                .filter(node -> node.zone() == 2)
-                .collect(Collectors.groupingBy(node -> tree.findRoutes(node, 2).getFirst()));
+    void relaysShareTheLedgersAndTheSubstitutesOfALeafDiffer() {
+        ClusterConfig cluster = createCluster(300);
+        List<List<NodeConfig>> routes = new RelayTree(cluster).computeRoutes(2);
+        NodeConfig root = cluster.getNode("relay-2");
+        assertThat(routes.getFirst()).containsExactly(root);
+        assertThat(routes).allMatch(route -> route.getLast().equals(root));
 
-        assertThat(nodesByRelay.remove(cluster.getNode("relay-2")))
-                .hasSize(6)
-                .allMatch(node -> node.ledgers().getFirst() < 6);
-        assertThat(nodesByRelay).hasSize(15).allSatisfy((leaf, nodes) -> {
+        Map<NodeConfig, List<List<NodeConfig>>> routesByRelay =
+                routes.stream().collect(Collectors.groupingBy(List::getFirst));
+        assertThat(routesByRelay.remove(root)).hasSizeLessThan(10);
+        assertThat(routesByRelay).hasSize(12).allSatisfy((leaf, leafRoutes) -> {
             assertThat(leaf.zone()).isEqualTo(2);
-            assertThat(nodes).hasSize(20);
-            assertThat(nodes.stream()
-                            .map(node -> tree.findRoutes(node, 2).get(1))
-                            .distinct())
-                    .hasSize(14);
+            assertThat(leafRoutes).hasSizeBetween(22, 26);
+            assertThat(leafRoutes.stream().map(route -> route.get(1)).distinct())
+                    .hasSize(11);
         });
+    }
+
+    @Test
+    void newLedgerChangesNoOtherRoute() {
+        assertThat(listRouteIds(createCluster(41)))
+                .startsWith(listRouteIds(createCluster(40)).toArray(String[]::new));
+    }
+
+    @Test
+    void settingFixesTheNodesOfTheRoot() {
+        ClusterConfig cluster = createCluster(40).withSettings(new Settings(Map.of("relay_direct_nodes", "2")));
+        assertThat(listRouteIds(cluster).lastIndexOf("relay-0")).isEqualTo(1);
+    }
+
+    private static List<String> listRouteIds(ClusterConfig cluster) {
+        return new RelayTree(cluster)
+                .computeRoutes(0).stream()
+                        .map(route -> route.stream().map(NodeConfig::id).collect(Collectors.joining(" ")))
+                        .toList();
     }
 }

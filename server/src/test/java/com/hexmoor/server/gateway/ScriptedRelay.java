@@ -14,13 +14,16 @@ import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -86,6 +89,8 @@ final class ScriptedRelay implements Node {
             }
             case MessageType.READ_BALANCES -> {
                 var read = new BalanceRead(link, message.readVarint(), new ArrayList<>());
+                message.readVarint();
+                message.readVarint();
                 while (message.hasRemaining()) {
                     read.tokens.add(message.readVarint());
                     message.readVarint();
@@ -159,9 +164,11 @@ final class ScriptedRelay implements Node {
         List<ClusterHealth.Ledger> ledgers = IntStream.range(0, Operations.LEDGERS.size())
                 .mapToObj(ledger -> healthOverrides.getOrDefault(ledger, ledger == 0 ? first : HEALTHY))
                 .toList();
-        ByteWriter out = new ByteWriter().writeByte(MessageType.HEALTH);
-        new ClusterHealth(position, ledgers).encode(out);
-        gateways.values().forEach(gateway -> gateway.send(out));
+        var health = new RelayHealth(position, new BitSet(), new TreeMap<>());
+        health.servedLedgers().set(0, ledgers.size());
+        ledgers.forEach(ledger -> health.ledgers().put(health.ledgers().size(), ledger));
+        health.encodeMessages(
+                runtime.getMaxMessageBytes(), out -> gateways.values().forEach(gateway -> gateway.send(out)));
     }
 
     private static void sendResults(Link gateway, ResultStream results) {

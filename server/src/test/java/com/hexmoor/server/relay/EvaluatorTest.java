@@ -7,34 +7,34 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
 import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every transfer debits account 1 of ledger 0 (leg 0) and account 1 of ledger 1 (leg 2). */
 class EvaluatorTest {
     private static final int WINDOW = 16;
-    private static final int RING_BYTES = 4096;
+    private static final int MAX_LINKS = 12;
+    private static final int MAX_OPERATION_BYTES = 20_000;
     private static final int FAILED_ON_FIRST = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 0);
     private static final int FAILED_ON_SECOND = Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 2);
 
     private final ResultStream stream = new ResultStream();
-    private final ReplicaPeer first = createReplica(0);
-    private final ReplicaPeer second = createReplica(1);
-    private final BatchWindow window = new BatchWindow(LogCursor.START, RING_BYTES);
+    private final ChainSet first = new ChainSet();
+    private final ChainSet second = new ChainSet();
+    private final Set<ChainSet> started = new HashSet<>();
     private Evaluator evaluator = createEvaluator(true);
-    private boolean packsLayouts;
     private long head;
 
     @Test
@@ -56,7 +56,7 @@ class EvaluatorTest {
     @Test
     void chainsOfSiblingsAreNotMerged() {
         sliceTransfers(2);
-        for (ReplicaPeer sibling : List.of(first, createReplica(0))) {
+        for (ChainSet sibling : List.of(first, new ChainSet())) {
             addLink(1, 0, 100, 60, true);
             addLink(2, 0, 0, 60, false);
             publish(sibling);
@@ -94,7 +94,7 @@ class EvaluatorTest {
         addLink(head - 1, 1, 100, 1, true);
         addLink(head, 1, 0, 1, true);
         publish(second);
-        evaluator.forgetExpired();
+        evaluator.evictExpired();
         // The bounds settle the first debit although the transfer before it is unknown.
         assertThat(getOutcomes(head - 1, head)).containsExactly(Outcome.COMMITTED, Outcome.UNDECIDED);
         stream.addOutcome(1, Outcome.COMMITTED, 0, 0);
@@ -103,22 +103,19 @@ class EvaluatorTest {
     }
 
     @Test
-    void passingReadsAreMergedWithoutTheGraph() {
+    void repeatedPassingReadCountsOnce() {
         sliceTransfers(1);
         stream.addPassed(1, 0, 32);
         stream.addPassed(1, 0, 32);
         publish(first);
         assertThat(getOutcomes(1, 1)).containsExactly(Outcome.UNDECIDED);
-        assertThat(evaluator.graph.getUndecidedCount()).isZero();
         stream.addPassed(1, 1, 16);
         publish(second);
         assertThat(getOutcomes(1, 1)).containsExactly(Outcome.COMMITTED);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void passingReadsCombineWithChainsInEitherOrder(boolean packsLayouts) {
-        this.packsLayouts = packsLayouts;
+    @Test
+    void passingReadsCombineWithChainsInEitherOrder() {
         sliceTransfers(2);
         stream.addPassed(1, 0, 32);
         publish(first);
@@ -130,17 +127,53 @@ class EvaluatorTest {
         assertThat(getOutcomes(1, 2)).containsExactly(Outcome.COMMITTED, FAILED_ON_SECOND);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void onlyLayoutDecidesTransferWhoseRecordIsOverwritten(boolean packsLayouts) {
-        this.packsLayouts = packsLayouts;
-        sliceTransfers(1);
-        window.reserve(RING_BYTES, 0);
-        addLink(1, 1, 10, 11, false);
-        publish(second);
-        stream.addPassed(1, 0, 32);
+    @Test
+    void rescanSettlesChecksBehindAStalledOneAndKeepsTheirAmounts() {
+        sliceTransfers(4);
+        addLink(1, 0, 100, 60, true);
+        addLink(2, 0, 0, 60, false);
+        addLink(3, 0, 50, 30, false);
         publish(first);
-        assertThat(getOutcomes(1, 1)).containsExactly(packsLayouts ? FAILED_ON_SECOND : Outcome.UNDECIDED);
+        LongStream.rangeClosed(2, 4).forEach(position -> stream.addPassed(position, 1, 0));
+        publish(second);
+        evaluator.doWork(1);
+        evaluator.doWork(20_000_000);
+        assertThat(getOutcomes(1, 3)).containsExactly(Outcome.UNDECIDED, Outcome.UNDECIDED, Outcome.COMMITTED);
+
+        addLink(4, 0, 0, 61, false);
+        publish(first);
+        stream.addPassed(1, 1, 0);
+        publish(second);
+        assertThat(getOutcomes(1, 4))
+                .containsExactly(Outcome.COMMITTED, FAILED_ON_FIRST, Outcome.COMMITTED, FAILED_ON_FIRST);
+    }
+
+    @Test
+    void chainAboveTheLinkLimitIsRequestedAgainOnceItsFirstPartIsDecided() {
+        sliceTransfers(MAX_LINKS + 2);
+        LongStream.rangeClosed(1, head).forEach(position -> addLink(position, 0, 1, 1, false));
+        publish(first);
+        assertThat(evaluator.receivedLinkCount).isEqualTo(MAX_LINKS);
+        assertThat(evaluator.pollRestartRequest()).isFalse();
+
+        LongStream.rangeClosed(1, head).forEach(position -> stream.addPassed(position, 1, 0));
+        publish(second);
+        assertThat(getOutcomes(MAX_LINKS, head))
+                .containsExactly(Outcome.COMMITTED, Outcome.UNDECIDED, Outcome.UNDECIDED);
+        assertThat(evaluator.pollRestartRequest()).isTrue();
+    }
+
+    @Test
+    void operationsAboveTheBudgetAreForgottenUnlessAChainNamesThem() {
+        sliceTransfers(1);
+        addLink(1, 0, 100, 60, true);
+        publish(first);
+        for (int batch = 0; batch < 1000; batch++) {
+            sliceTransfers(10);
+            assertThat(evaluator.table.getOperationCount()).isLessThan(MAX_OPERATION_BYTES / 200);
+        }
+        assertThat(evaluator.table.findOperation(1)).isNotNull();
+        assertThat(evaluator.table.findOperation(head)).isNotNull();
     }
 
     @Test
@@ -157,10 +190,10 @@ class EvaluatorTest {
         for (long position = 1; position <= 4; position++) {
             stream.addReads(position, 0, shape.getArray(), 0, shape.getLength());
         }
-        first.publishing = true;
+        evaluator.hasLeaves = true;
         publishAlternatingChains();
         var bytes = new ByteWriter();
-        first.results.drainTo(bytes);
+        evaluator.leafResults.drainTo(bytes);
         var forwarded = new TreeMap<Long, Integer>();
         ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
             @Override
@@ -186,12 +219,8 @@ class EvaluatorTest {
     }
 
     private Evaluator createEvaluator(boolean evaluates) {
-        return new Evaluator(new Feeds(2), new Gateways(1), window, WINDOW, evaluates);
-    }
-
-    private static ReplicaPeer createReplica(int ledger) {
-        var config = new NodeConfig(0, "ledger", Role.LEDGER, 0, "localhost", 0, 0, 0, List.of(ledger));
-        return new LedgerPeer(null, config).getReplica(ledger);
+        var table = new OperationTable(0, new RelayLimits(WINDOW, 0, 0, MAX_OPERATION_BYTES, MAX_LINKS, 0, 0));
+        return new Evaluator(table, new Feeds(0), new OutcomeRouter(new Gateways(0), 0, WINDOW), evaluates, MAX_LINKS);
     }
 
     private void sliceTransfers(int count) {
@@ -205,11 +234,9 @@ class EvaluatorTest {
         }
         var chunk = new Batch.Chunk(1, 1, count, records.getArray(), 0, records.getLength());
         var batch = new Batch(new LogCursor(head, 0), new LogCursor(head + count, 0), 0, List.of(chunk));
-        long ringOffset = window.reserve(records.getLength(), 0);
-        window.copyBytes(ringOffset, records.getArray(), 0, records.getLength());
-        var sliced = new SlicedBatch(2);
-        sliced.split(batch, packsLayouts);
-        evaluator.addBatch(batch, sliced, ringOffset);
+        var sliced = new SlicedBatch(new BitSet(), true);
+        sliced.split(batch);
+        evaluator.addBatch(batch, sliced);
         head += count;
     }
 
@@ -224,8 +251,9 @@ class EvaluatorTest {
         stream.addChainLink(position, 1, delta, -debit, rank, code, debit, Long.MAX_VALUE);
     }
 
-    private void publish(ReplicaPeer replica) {
-        evaluator.applyPublication(replica, drainStream());
+    private void publish(ChainSet chains) {
+        var mode = started.add(chains) ? Publication.ChainMode.RESTART : Publication.ChainMode.CONTINUE;
+        evaluator.applyPublication(new Publication(0, head, mode, drainStream()), chains, false);
     }
 
     private ByteReader drainStream() {
@@ -236,7 +264,7 @@ class EvaluatorTest {
 
     private List<Integer> getOutcomes(long firstPosition, long lastPosition) {
         return LongStream.rangeClosed(firstPosition, lastPosition)
-                .mapToObj(evaluator::findOutcome)
+                .mapToObj(evaluator.table::findOutcome)
                 .toList();
     }
 }

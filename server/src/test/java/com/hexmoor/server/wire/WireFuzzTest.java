@@ -6,7 +6,10 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,14 +31,15 @@ class WireFuzzTest {
         results.addReads(4, 1, new byte[] {1, 2}, 0, 2);
         results.addChainLink(5, 1, 2, 3, 0, Outcome.INSUFFICIENT_FUNDS, 0, Long.MAX_VALUE);
         results.addChainEnd(1);
-        var health = new ClusterHealth(9, List.of(new ClusterHealth.Ledger(true, 3, false, List.of(5L), List.of(8))));
+        var ledger = new ClusterHealth.Ledger(true, 3, false, List.of(5L), List.of(8));
+        var health = new RelayHealth(9, BitSet.valueOf(new long[] {1}), new TreeMap<>(Map.of(0, ledger)));
         var report = new ReplicaReport(
                 9, true, false, List.of(5L), List.of(new ReplicaReport.Hash(9, ReplicaReport.Scope.ACCOUNTS, 77)));
         return Stream.<Consumer<ByteWriter>>of(
                         out -> batch.encode(out.writeByte(MessageType.BATCHES)),
                         out -> results.copyTo(out.writeByte(MessageType.RESULTS)),
-                        out -> health.encode(out.writeByte(MessageType.HEALTH)),
-                        out -> report.encode(out.writeByte(FeedProtocol.REPORT)))
+                        out -> health.encodeMessages(100, out::writeBytes),
+                        out -> report.encode(out.writeByte(FeedProtocol.REPORT), 100))
                 .flatMap(Fuzzing::listVariants);
     }
 
@@ -46,7 +50,7 @@ class WireFuzzTest {
             switch (in.readByte()) {
                 case MessageType.BATCHES -> new Slice(LogCursor.START).addBatch(Batch.decode(in), 0);
                 case MessageType.RESULTS -> ResultStream.decode(in, new ResultStream.Handler() {});
-                case MessageType.HEALTH -> ClusterHealth.decode(in);
+                case MessageType.HEALTH -> RelayHealth.decode(in);
                 case FeedProtocol.REPORT -> ReplicaReport.decode(in);
                 default -> {}
             }

@@ -8,8 +8,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.replica.LedgerNode;
@@ -29,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -49,7 +53,11 @@ import org.agrona.collections.IntArrayList;
  */
 public final class RelayRecorder implements ResultStream.Handler {
     static final ClusterConfig CLUSTER = new Topology(
-                    IntStream.range(0, 40).mapToObj(ledger -> "L" + ledger).toList(), 40, 1, 0, 3)
+                    IntStream.range(0, 40).mapToObj(ledger -> "L" + ledger).toList(),
+                    40,
+                    1,
+                    0,
+                    RelayTree.recommendLeafCount(40))
             .createCluster(new UUID(0, 1), "", new Settings(Map.of("parallel_threshold", "1000000")));
     static final NodeConfig RELAY = CLUSTER.getNode("relay-0");
     static final long RELAY_MEMORY_BYTES = 2L << 30;
@@ -68,7 +76,10 @@ public final class RelayRecorder implements ResultStream.Handler {
     private final Operation operation = new Operation();
     private final long[] busyNanos = new long[CLUSTER.nodes().size()];
     private LogCursor cursor = LogCursor.START;
-    private long outcomeCount;
+    private final BitSet answeredPositions = new BitSet();
+
+    /** By position from 1: the operation's ledger, or -1 if it has several. */
+    private final ByteWriter ledgers = new ByteWriter();
 
     public static void main(String[] arguments) throws IOException {
         var population = new Population(
@@ -90,7 +101,16 @@ public final class RelayRecorder implements ResultStream.Handler {
             throw new IllegalStateException(
                     "position=%d has outcome=%d, but expected=%d".formatted(position, outcome, expected));
         }
-        outcomeCount++;
+        answeredPositions.set((int) position);
+    }
+
+    @Override
+    public void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
+        for (long position = firstPosition; position <= lastPosition; position++) {
+            if (ledgers.getArray()[(int) position - 1] == ledger) {
+                onOutcome(position, Outcome.COMMITTED, 0, 0);
+            }
+        }
     }
 
     private void startNodes() {
@@ -111,19 +131,22 @@ public final class RelayRecorder implements ResultStream.Handler {
                     }
                 });
             case GATEWAY -> createGateway(runtime);
-            case RELAY ->
-                runtime.getSelf().index() < RELAY.index() + ClusterConfig.ZONE_COUNT
-                        ? measureNode(runtime, new RelayNode(runtime))
-                        : new LeafRelayNode(runtime);
+            case RELAY -> measureNode(runtime, new RelayNode(runtime));
             case LEDGER, STANDBY -> measureNode(runtime, new LedgerNode(runtime));
         };
     }
 
     private Node createGateway(NodeRuntime runtime) {
-        relayLinks.add(runtime.connect(RELAY.index()));
-        relayLinks
-                .getFirst()
-                .send(scratch.clear().writeByte(MessageType.SUBSCRIBE_RESULTS).writeLong(SESSION));
+        for (NodeConfig relay : CLUSTER.findNodes(Role.RELAY)) {
+            if (relay.zone() == RELAY.zone()) {
+                relayLinks.add(runtime.connect(relay.index()));
+                relayLinks
+                        .getLast()
+                        .send(scratch.clear()
+                                .writeByte(MessageType.SUBSCRIBE_RESULTS)
+                                .writeLong(SESSION));
+            }
+        }
         return new ScriptedNode((link, message) -> {
             if (message.readByte() == MessageType.RESULTS) {
                 ResultStream.decode(message, this);
@@ -180,12 +203,17 @@ public final class RelayRecorder implements ResultStream.Handler {
         for (int second = 1; second <= seconds; second++) {
             Arrays.fill(busyNanos, 0);
             for (int batch = 0; batch < 1000; batch++) {
-                reads.clear().writeByte(MessageType.READ_BALANCES).writeVarint(0);
+                reads.clear()
+                        .writeByte(MessageType.READ_BALANCES)
+                        .writeVarint(0)
+                        .writeVarint(0)
+                        .writeVarint(0);
                 for (int count = 0; count < batchSize; count++) {
                     generator.fillTransfer(transferNumber++, operation);
                     addOperation();
-                    // Each of the three relays gets a third of the reads.
-                    if (transferNumber % (ClusterConfig.ZONE_COUNT * TRANSFERS_PER_READ) == 0) {
+                    // Each of the three roots gets a third of the reads of its ledgers, most of which are the first's.
+                    if (transferNumber % (ClusterConfig.ZONE_COUNT * TRANSFERS_PER_READ) == 0
+                            && operation.legLedgers[0] == 0) {
                         int ledger = operation.legLedgers[0];
                         int accountIndex = (int) (transferNumber % population.getAccountCount(ledger));
                         reads.writeVarint(transferNumber).writeVarint(ledger);
@@ -200,6 +228,7 @@ public final class RelayRecorder implements ResultStream.Handler {
                     second, busyNanos[RELAY.index()] / 1000 / batchSize, busyNanos[replicaIndex] / 1000 / batchSize);
         }
         runMillis(200);
+        long outcomeCount = answeredPositions.cardinality();
         if (outcomeCount != cursor.position()) {
             throw new IllegalStateException("outcomeCount=" + outcomeCount + " at position=" + cursor.position());
         }
@@ -208,6 +237,7 @@ public final class RelayRecorder implements ResultStream.Handler {
     private void addOperation() {
         OperationCodec.encode(operation, scratch.clear().writeVarint(1));
         records.writeVarint(scratch.getLength()).writeBytes(scratch);
+        ledgers.writeByte(operation.participantCount == 1 ? operation.participants[0] : -1);
         expectedOutcomes.addInt(executor.execute(operation, 1, expectedOutcomes.size() + 1, 0));
     }
 

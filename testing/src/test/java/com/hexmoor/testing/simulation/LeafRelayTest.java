@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** With two leaves a zone, the USD nodes prefer relay-3 to relay-5, and the EUR nodes relay-6 to relay-8. */
@@ -33,19 +34,41 @@ class LeafRelayTest {
     }
 
     @Test
-    void pausedRootMovesEachNodeOnlyOnce() {
+    void pausedRootMovesNoNodeToAnotherLeaf() {
         var cluster = startWithTwoLeaves();
-        // All six nodes are then on relay-6, so each move shows in the link counts.
-        cluster.getMachine("relay-3").pause();
-        cluster.context.getScheduler().runFor(2 * SECOND);
-        cluster.getMachine("relay-3").resume();
         cluster.getMachine("relay-0").pause();
-        cluster.context.getScheduler().runFor(1600 * MILLISECOND);
-
-        for (int step = 0; step < 14; step++) {
-            assertThat(countLinks(cluster, "relay-3")).as("step=%d", step).isEqualTo(6);
+        for (int step = 0; step < 60; step++) {
             cluster.context.getScheduler().runFor(100 * MILLISECOND);
+            assertThat(countLinks(cluster, "relay-3")).as("step=%d", step).isEqualTo(3);
+            assertThat(countLinks(cluster, "relay-6")).as("step=%d", step).isEqualTo(3);
         }
+    }
+
+    @Test
+    void nodesReturnToTheirLeafWithoutDelayingTransfers() {
+        var cluster = startWithTwoLeaves();
+        List<SimulatedMachine> leaves = Stream.of("relay-3", "relay-4", "relay-5")
+                .map(cluster::getMachine)
+                .toList();
+        leaves.forEach(SimulatedMachine::pause);
+        cluster.context.getScheduler().runFor(2 * SECOND);
+        leaves.forEach(SimulatedMachine::resume);
+        for (int step = 0; step < 100; step++) {
+            cluster.submitTransfers(1);
+            cluster.requireFinished(50 * MILLISECOND);
+            cluster.context.getScheduler().runFor(20 * MILLISECOND);
+        }
+        assertThat(countLinks(cluster, "relay-6")).isEqualTo(3);
+    }
+
+    /** Each leaf has one participant's reads, and the gateway joins them. A fetch or a repair would take 300 ms. */
+    @Test
+    void passingTransferIsAnsweredWithoutAnyRoot() {
+        var cluster = startWithTwoLeaves();
+        List.of("relay-0", "relay-1", "relay-2")
+                .forEach(id -> cluster.getMachine(id).pause());
+        cluster.submitTransfers(1);
+        cluster.requireFinished(20 * MILLISECOND);
     }
 
     @Test

@@ -135,6 +135,9 @@ final class PromptnessCheck {
 
     private boolean isDirect(NodeConfig host) {
         var tree = new RelayTree(config);
-        return tree.findRoutes(host, host.zone()).contains(tree.getRoot(host.zone()));
+        return tree.computeRoutes(host.zone())
+                .get(host.ledgers().getFirst())
+                .getFirst()
+                .equals(tree.getRoot(host.zone()));
     }
 }

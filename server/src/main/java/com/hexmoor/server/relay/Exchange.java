@@ -1,0 +1,131 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the exchange of reads that every relay does: it merges its ledgers' passing reads, and routes the first
+ * outcome of each operation. Whatever it forgets, replicas and gateways fetch from the replicas directly.
+ */
+abstract sealed class Exchange implements ResultStream.Handler permits Evaluator, ReadMerger {
+    private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
+
+    final OperationTable table;
+    final Feeds feeds;
+    final OutcomeRouter router;
+
+    /** The operations for which a participant has passed since the last {@link #drainMerges}. */
+    private final List<PendingOperation> unsentMerges = new ArrayList<>();
+
+    /** Whether an operation outside the window has been decided since the last expiry. */
+    private boolean hasDecidedExpired;
+
+    private long nextExpiryNanos;
+
+    Exchange(OperationTable table, Feeds feeds, OutcomeRouter router) {
+        this.table = table;
+        this.feeds = feeds;
+        this.router = router;
+    }
+
+    final void addBatch(Batch batch, SlicedBatch sliced) {
+        table.advanceTo(batch.end().position());
+        router.addBatch(batch);
+        sliced.multiLedgerOperations.forEach(table::addOperation);
+        table.evictIfFull();
+    }
+
+    /** Returns the time at which to call again at the latest. */
+    long doWork(long nowNanos) {
+        if (nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+            // Operations that wait for each other are decided one by one, and each needs the reads that it already has.
+            if (!hasDecidedExpired) {
+                evictExpired();
+            }
+            hasDecidedExpired = false;
+        }
+        return nextExpiryNanos;
+    }
+
+    void evictExpired() {
+        table.evictExpired();
+    }
+
+    final boolean hasUnsentMerges() {
+        return !unsentMerges.isEmpty();
+    }
+
+    final void scheduleMerge(PendingOperation operation) {
+        if (!operation.hasUnsentMerge) {
+            operation.hasUnsentMerge = true;
+            unsentMerges.add(operation);
+        }
+    }
+
+    final void drainMerges() {
+        for (int index = 0; index < unsentMerges.size(); index++) {
+            PendingOperation operation = unsentMerges.get(index);
+            operation.hasUnsentMerge = false;
+            if (operation.outcome == Outcome.UNDECIDED) {
+                sendMerge(operation);
+            }
+        }
+        unsentMerges.clear();
+    }
+
+    /** The gateway joins the merges of all relays, so that a commit need not wait for the hop to the root. */
+    void sendMerge(PendingOperation operation) {
+        ResultStream results = router.findResults(operation.position);
+        if (results != null) {
+            results.addMerged(operation.position, operation.pendingParticipants, LegRead.PASSED);
+        }
+    }
+
+    @Override
+    public final void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
+        router.routeCommittedRange(ledger, firstPosition, lastPosition);
+    }
+
+    @Override
+    public void onRepeat(long position, long originalPosition, long originalTimeMillis) {
+        if (table.findOutcome(position) != Outcome.UNDECIDED) {
+            return;
+        }
+        recordOutcome(position, table.findOperation(position), Outcome.REPEAT);
+        int originalOutcome = table.findOutcome(originalPosition);
+        if (originalOutcome != Outcome.UNDECIDED) {
+            router.routeOutcome(position, Outcome.resolveRepeat(originalOutcome), originalPosition, originalTimeMillis);
+        } else if (table.isInWindow(position)) {
+            table.addRepeat(table.getOrCreateOperation(originalPosition), position, originalTimeMillis);
+        }
+    }
+
+    /** Returns whether the outcome at position has been routed before. */
+    final boolean isFinal(long position) {
+        int outcome = table.findOutcome(position);
+        return outcome != Outcome.UNDECIDED && outcome != Outcome.REPEAT;
+    }
+
+    /** Stores an outcome, removes its operation if the table has it, and answers the repeats that wait for it. */
+    final void recordOutcome(long position, @Nullable PendingOperation operation, int outcome) {
+        table.setOutcome(position, outcome);
+        if (operation == null) {
+            return;
+        }
+        operation.outcome = (short) outcome;
+        table.removeOperation(operation);
+        hasDecidedExpired |= !table.isInWindow(position);
+        LongArrayList repeats = operation.repeats;
+        for (int index = 0; repeats != null && index < repeats.size(); index += 2) {
+            router.routeOutcome(
+                    repeats.getLong(index), Outcome.resolveRepeat(outcome), position, repeats.getLong(index + 1));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Publication;
+import com.hexmoor.server.wire.ResultStream;
+import com.hexmoor.server.wire.SectionWriter;
+
+/** Connects a leaf's exchange to the root of its zone. */
+final class LeafRole implements TreeRole {
+    private final NodeRuntime runtime;
+    private final ReadMerger merger;
+    private final RelayLimits limits;
+    private final TickPolicy ticks;
+    private final PeerLinks links;
+    private final int rootIndex;
+    private final PublicationQueue held = new PublicationQueue();
+    private Link link;
+    private SectionWriter output;
+    private boolean isRestartRequested;
+    private long rootLiveUntilNanos;
+    private long nextTickNanos;
+
+    LeafRole(NodeRuntime runtime, ReadMerger merger, RelayLimits limits, TickPolicy ticks, int rootIndex) {
+        this.runtime = runtime;
+        this.merger = merger;
+        this.limits = limits;
+        this.ticks = ticks;
+        this.rootIndex = rootIndex;
+        links = new PeerLinks(runtime);
+        link = links.getLink(rootIndex);
+        output = startOutput(link);
+    }
+
+    @Override
+    public Exchange getExchange() {
+        return merger;
+    }
+
+    @Override
+    public void applyPublication(ReplicaPeer replica, Publication publication) {
+        merger.applyPublication(publication.results());
+        ResultStream results = merger.forwarded;
+        if (!results.isEmpty() || publication.chainMode() != Publication.ChainMode.CONTINUE) {
+            Publication.encode(output, replica.number, results.getHighestPosition(), publication.chainMode(), results);
+        }
+    }
+
+    @Override
+    public void endPublication(ReplicaPeer replica) {
+        Publication.encode(output, replica.number, 0, Publication.ChainMode.END, new ResultStream());
+    }
+
+    @Override
+    public void onRelayMessage(Link from, ByteReader message, long nowNanos) {
+        SectionWriter.decodeSections(message, (kind, subject, body) -> {
+            switch (kind) {
+                case FeedProtocol.STATUS ->
+                    rootLiveUntilNanos = body.readBoolean()
+                            ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster())
+                            : 0;
+                case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;
+                case FeedProtocol.PUBLISH -> held.add(Publication.decode(subject, body), nowNanos);
+                default -> throw new IllegalStateException("unknown section kind=" + kind + " from the root relay");
+            }
+        });
+    }
+
+    @Override
+    public void applyHeldResults(long headPosition) {
+        held.applyThrough(headPosition, publication -> merger.applyRootResults(publication.results()));
+        held.trimTo(limits.heldBytes());
+    }
+
+    @Override
+    public boolean pollRestartRequest() {
+        boolean wasRequested = isRestartRequested;
+        isRestartRequested = false;
+        return wasRequested;
+    }
+
+    @Override
+    public long getLeadNanos(long position, long nowNanos) {
+        return held.getLeadNanos(position, nowNanos);
+    }
+
+    @Override
+    public boolean hasLiveRoot(long nowNanos) {
+        return link.isOpen() && nowNanos < rootLiveUntilNanos;
+    }
+
+    @Override
+    public long sendOutput(boolean followsLog, long nowNanos) {
+        if (!link.isOpen()) {
+            rootLiveUntilNanos = 0;
+            link = links.getLink(rootIndex);
+            output = startOutput(link);
+        }
+        if (!output.hasOutput() && !merger.hasUnsentMerges() && merger.merges.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextTickNanos) {
+            return nextTickNanos;
+        }
+        nextTickNanos = nowNanos + ticks.getResultIntervalNanos(ticks.getLeafCount());
+        merger.drainMerges();
+        Publication.encodeRelayResults(output, merger.merges);
+        merger.merges.clear();
+        output.flush();
+        if (link.getQueuedBytes() > limits.queuedBytes()) {
+            link.close();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void close() {
+        link.close();
+    }
+
+    /** The root learns of a link by its first message. */
+    private static SectionWriter startOutput(Link link) {
+        var output = new SectionWriter(link, MessageType.EXCHANGE);
+        output.addSection(FeedProtocol.SUBSCRIBE, FeedProtocol.NO_SUBJECT);
+        return output;
+    }
+}

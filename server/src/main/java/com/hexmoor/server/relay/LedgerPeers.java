@@ -1,0 +1,161 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.RelayHealth;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger nodes that are linked to a relay, and the replicas that they have attached. A relay serves the ledgers that
+ * the configuration routes to it, and any other ledger while one of its replicas is attached.
+ */
+final class LedgerPeers {
+    private final NodeRuntime runtime;
+    private final Feeds feeds;
+    private final TreeRole role;
+    private final LongSupplier getReceivedPosition;
+    private final Map<Link, LedgerPeer> nodes = new LinkedHashMap<>();
+
+    /** By served ledger. */
+    private final Int2ObjectHashMap<LedgerMonitor> monitors = new Int2ObjectHashMap<>();
+
+    private final BitSet assignedLedgers = new BitSet();
+
+    /** Replaced on each change, because the slicer's thread reads it. */
+    private BitSet servedLedgers = new BitSet();
+
+    private int lastReplicaNumber = FeedProtocol.NO_SUBJECT;
+
+    LedgerPeers(NodeRuntime runtime, Feeds feeds, TreeRole role, LongSupplier getReceivedPosition) {
+        this.runtime = runtime;
+        this.feeds = feeds;
+        this.role = role;
+        this.getReceivedPosition = getReceivedPosition;
+        updateAssignment();
+    }
+
+    Collection<LedgerPeer> getNodes() {
+        return nodes.values();
+    }
+
+    BitSet getServedLedgers() {
+        return servedLedgers;
+    }
+
+    /** Reads the current configuration. */
+    void updateAssignment() {
+        NodeConfig self = runtime.getSelf();
+        List<List<NodeConfig>> routes = new RelayTree(runtime.getCluster()).computeRoutes(self.zone());
+        for (int ledger = 0; ledger < routes.size(); ledger++) {
+            assignedLedgers.set(ledger, routes.get(ledger).getFirst().index() == self.index());
+        }
+        assignedLedgers.stream().forEach(this::getOrCreateMonitor);
+    }
+
+    LedgerPeer getOrAddNode(Link link) {
+        LedgerPeer node = nodes.get(link);
+        if (node == null) {
+            // A node has one link at a time, and its earlier one must not count as a second replica.
+            List.copyOf(nodes.keySet()).stream()
+                    .filter(earlier -> earlier.getPeer() == link.getPeer())
+                    .forEach(this::removeNode);
+            node = new LedgerPeer(link, runtime.getCluster().nodes().get(link.getPeer()));
+            nodes.put(link, node);
+        }
+        return node;
+    }
+
+    void removeNode(Link link) {
+        LedgerPeer node = nodes.remove(link);
+        if (node != null) {
+            link.close();
+            List.copyOf(node.replicas).forEach(this::detachReplica);
+        }
+    }
+
+    ReplicaPeer getOrAttachReplica(LedgerPeer node, int ledger) {
+        ReplicaPeer replica = node.replicasByLedger.get(ledger);
+        if (replica == null) {
+            replica = new ReplicaPeer(node, ledger, ++lastReplicaNumber);
+            node.replicas.add(replica);
+            node.replicasByLedger.put(ledger, replica);
+            LedgerMonitor monitor = getOrCreateMonitor(ledger);
+            monitor.replicas.add(replica);
+            node.servedSincePosition = Math.max(node.servedSincePosition, monitor.servedSincePosition);
+        }
+        return replica;
+    }
+
+    void detachReplica(ReplicaPeer replica) {
+        setPublishing(replica, false);
+        feeds.unsubscribe(replica);
+        replica.node.replicas.remove(replica);
+        replica.node.replicasByLedger.remove(replica.ledger);
+        getOrCreateMonitor(replica.ledger).removeReplica(replica);
+    }
+
+    LedgerMonitor getOrCreateMonitor(int ledger) {
+        LedgerMonitor monitor = monitors.get(ledger);
+        if (monitor == null) {
+            monitor = new LedgerMonitor(runtime, getReceivedPosition.getAsLong());
+            monitors.put(ledger, monitor);
+            setServed(ledger, true);
+        }
+        return monitor;
+    }
+
+    @Nullable
+    ReplicaPeer findReader(int ledger) {
+        LedgerMonitor monitor = monitors.get(ledger);
+        return monitor == null ? null : monitor.getReader();
+    }
+
+    /** Turning publishing on, also if it is on, makes the replica restart its publication. */
+    void setPublishing(ReplicaPeer replica, boolean publishing) {
+        if (replica.hasRestarted) {
+            role.endPublication(replica);
+        }
+        replica.resetPublication(publishing);
+        feeds.updateMembership(replica);
+        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing);
+    }
+
+    void restartPublications() {
+        nodes.values().stream()
+                .flatMap(node -> node.replicas.stream())
+                .filter(replica -> replica.publishing)
+                .forEach(replica -> setPublishing(replica, true));
+    }
+
+    /** Updates each ledger's lag estimates and publishers, and stops serving the ledgers that need it no longer. */
+    RelayHealth updateHealth(BatchWindow window, long nowNanos) {
+        var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
+        servedLedgers.stream().forEach(ledger -> {
+            LedgerMonitor monitor = getOrCreateMonitor(ledger);
+            if (monitor.replicas.isEmpty() && !assignedLedgers.get(ledger)) {
+                monitors.remove(ledger);
+                setServed(ledger, false);
+            } else {
+                ledgers.put(ledger, monitor.update(window, nowNanos, this::setPublishing));
+            }
+        });
+        return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
+    }
+
+    private void setServed(int ledger, boolean isServed) {
+        servedLedgers = (BitSet) servedLedgers.clone();
+        servedLedgers.set(ledger, isServed);
+    }
+}

@@ -1,0 +1,28 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+
+/** The parts of a relay that outlive a {@link FeedServer}. */
+record RelayContext(
+        NodeRuntime runtime,
+        RelayLimits limits,
+        TickPolicy ticks,
+        StageTimes stages,
+        Gateways gateways,
+        PeerLinks rootLinks,
+        BackgroundQueue slicer) {
+    static RelayContext createFrom(NodeRuntime runtime) {
+        RelayLimits limits = RelayLimits.computeFrom(runtime);
+        var ticks = new TickPolicy(runtime.getCluster());
+        return new RelayContext(
+                runtime,
+                limits,
+                ticks,
+                new StageTimes(runtime, ticks),
+                new Gateways(limits.queuedBytes()),
+                new PeerLinks(runtime),
+                runtime.createBackgroundQueue("slicer"));
+    }
+}

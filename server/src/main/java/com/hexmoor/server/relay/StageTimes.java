@@ -1,0 +1,73 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.runtime.Histogram;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the three stages of an operation's path that a relay sees. */
+final class StageTimes {
+    private final Histogram feed;
+    private final Histogram execution;
+    private final Histogram exchange;
+    private final TickPolicy ticks;
+
+    private record UnsentBatch(long receivedNanos, long operationCount) {}
+
+    private final List<UnsentBatch> unsentBatches = new ArrayList<>();
+
+    /** One multi-ledger operation at a time is timed, so that the others cost nothing. */
+    private @Nullable PendingOperation sample;
+
+    private long sampleFirstReadNanos;
+
+    StageTimes(NodeRuntime runtime, TickPolicy ticks) {
+        this.ticks = ticks;
+        feed = Histogram.forStage(runtime, "feed");
+        execution = Histogram.forStage(runtime, "execution");
+        exchange = Histogram.forStage(runtime, "exchange");
+    }
+
+    void onBatchSliced(Batch batch, SlicedBatch sliced, long receivedNanos) {
+        long operationCount = batch.end().position() - batch.start().position();
+        ticks.recordOperations(operationCount);
+        unsentBatches.add(new UnsentBatch(receivedNanos, operationCount));
+        if (sample == null && !sliced.multiLedgerOperations.isEmpty()) {
+            sample = sliced.multiLedgerOperations.getLast();
+            sampleFirstReadNanos = 0;
+        }
+    }
+
+    /** The feed stage runs from a batch's arrival to the tick that sends its slices. */
+    void onFeedTick(long nowNanos) {
+        unsentBatches.forEach(batch -> feed.recordDuration(nowNanos - batch.receivedNanos, batch.operationCount));
+        unsentBatches.clear();
+    }
+
+    /** The execution stage runs from that tick to the replica's publication. A slice counts by its size. */
+    void onExecuted(long durationNanos, long operationCount) {
+        execution.recordDuration(durationNanos, operationCount);
+        ticks.recordExecution(durationNanos);
+    }
+
+    /** The exchange stage starts when the first participant's publication arrives. */
+    void onPublication(int ledger, long position, long nowNanos) {
+        if (sample != null && sampleFirstReadNanos == 0 && position >= sample.position) {
+            for (int participant : sample.ledgers) {
+                sampleFirstReadNanos = participant == ledger ? nowNanos : sampleFirstReadNanos;
+            }
+        }
+    }
+
+    /** The exchange stage ends when the operation leaves table. */
+    void updateExchange(OperationTable table, long nowNanos) {
+        if (sample != null && table.findOperation(sample.position) == null) {
+            if (sampleFirstReadNanos != 0) {
+                exchange.recordDuration(nowNanos - sampleFirstReadNanos, 1);
+            }
+            sample = null;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.wire.FeedProtocol;
+
+/**
+ * Chooses how long a relay waits between two rounds of messages. A message costs far more than its bytes, so the wait is
+ * in proportion to the messages of the last round. At a high rate it also follows the time that the replicas take to
+ * answer: busy machines then get fewer and larger messages, and the wait stays a small part of the latency.
+ */
+final class TickPolicy {
+    private static final long MIN_RESULT_INTERVAL_NANOS = 500_000;
+    private static final long MAX_LOAD_INTERVAL_NANOS = 4_000_000;
+
+    /** The load interval is at most 1 ms for each 250,000 operations a second. */
+    private static final double LOAD_NANOS_PER_RATE = 4;
+
+    private static final long RATE_PERIOD_NANOS = 100_000_000;
+
+    private final long messageIntervalNanos;
+    private int relayCount;
+    private long smoothedExecutionNanos;
+    private long loadIntervalNanos;
+    private long periodStartNanos;
+    private long periodOperationCount;
+
+    TickPolicy(ClusterConfig cluster) {
+        messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(cluster);
+        setCluster(cluster);
+    }
+
+    void setCluster(ClusterConfig cluster) {
+        relayCount = cluster.findNodes(Role.RELAY).size();
+    }
+
+    int getRelayCount() {
+        return relayCount;
+    }
+
+    /** Returns the mean number of leaves in a zone. */
+    int getLeafCount() {
+        return relayCount / ClusterConfig.ZONE_COUNT - 1;
+    }
+
+    /** Records the time from a slice to its publication. An outlier counts little. */
+    void recordExecution(long durationNanos) {
+        long sampleNanos = Math.min(durationNanos, 4 * MAX_LOAD_INTERVAL_NANOS);
+        smoothedExecutionNanos += (sampleNanos - smoothedExecutionNanos) / 256;
+    }
+
+    void recordOperations(long operationCount) {
+        periodOperationCount += operationCount;
+    }
+
+    void updateLoad(long nowNanos) {
+        if (nowNanos - periodStartNanos >= RATE_PERIOD_NANOS) {
+            double operationsPerSecond = 1e9 * periodOperationCount / (nowNanos - periodStartNanos);
+            long limitNanos = Math.min(MAX_LOAD_INTERVAL_NANOS, (long) (LOAD_NANOS_PER_RATE * operationsPerSecond));
+            loadIntervalNanos = Math.min(smoothedExecutionNanos / 2, limitNanos);
+            periodStartNanos = nowNanos;
+            periodOperationCount = 0;
+        }
+    }
+
+    /** Returns the wait after messageCount messages to ledger nodes. */
+    long getFeedIntervalNanos(int messageCount) {
+        return Math.max(messageCount * messageIntervalNanos, loadIntervalNanos);
+    }
+
+    /** Returns the wait after results whose sender or receiver handles messageCount such messages in a round. */
+    long getResultIntervalNanos(int messageCount) {
+        return Math.max(
+                Math.max(MIN_RESULT_INTERVAL_NANOS, messageCount * messageIntervalNanos), loadIntervalNanos * 2 / 3);
+    }
+}

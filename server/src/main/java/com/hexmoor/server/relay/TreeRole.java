@@ -1,0 +1,35 @@
+package com.hexmoor.server.relay;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.wire.Publication;
+
+/** What differs between a root and a leaf: the exchange, and the links to other relays. */
+sealed interface TreeRole permits RootRole, LeafRole {
+    Exchange getExchange();
+
+    void applyPublication(ReplicaPeer replica, Publication publication);
+
+    /** Drops a replica's chains, which cannot be continued once any of its results is missed. */
+    void endPublication(ReplicaPeer replica);
+
+    /** Handles a message from another relay, after its type. */
+    void onRelayMessage(Link link, ByteReader message, long nowNanos);
+
+    /** Applies the other relays' results for the positions through headPosition. */
+    void applyHeldResults(long headPosition);
+
+    /** Returns true once if every replica must restart its publication. */
+    boolean pollRestartRequest();
+
+    /** Returns for how long another relay has been known to be past position. */
+    long getLeadNanos(long position, long nowNanos);
+
+    /** Returns whether the zone's root is deciding, as far as this relay knows. */
+    boolean hasLiveRoot(long nowNanos);
+
+    /** Sends what is due, and returns the time at which to call again at the latest. */
+    long sendOutput(boolean followsLog, long nowNanos);
+
+    void close();
+}
