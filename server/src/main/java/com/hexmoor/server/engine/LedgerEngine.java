@@ -209,11 +209,11 @@ public final class LedgerEngine {
     /**
      * Executes history records that start at or before the cursor and end with a mark.
      *
-     * @param ownLocation the location of bytes[offset] if they come from this replica's history, or else -1
+     * @param inHistory whether they come from this replica's own history
      */
-    public void executeRecords(byte[] bytes, int offset, int length, long ownLocation, long repairNanos) {
+    public void executeRecords(byte[] bytes, int offset, int length, boolean inHistory, long repairNanos) {
         decider.setRepairNanos(repairNanos);
-        startInput(bytes, ownLocation >= 0);
+        startInput(bytes, inHistory);
         input.acquireLines();
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
@@ -225,11 +225,11 @@ public final class LedgerEngine {
                 end = record.getCursor();
             } else {
                 hashAccountsIfDue(record.position);
-                long location = input.inHistory ? ownLocation + start - offset : history.reserve(record.payloadLength);
+                long slot = inHistory ? -1 : history.reserve(record.position, record.timeMillis, record.payloadLength);
                 input.addOperation(
                         record.position,
                         record.timeMillis,
-                        location,
+                        slot,
                         record.outcome,
                         record.payloadOffset,
                         record.payloadLength);
@@ -312,7 +312,7 @@ public final class LedgerEngine {
             if (decision.originalPosition != 0) {
                 decider.waitForOriginal(decision);
             } else {
-                history.read(decision.location, record);
+                history.read(decision.position, record);
                 graph.addOutcome(decision, record.outcome);
             }
         }

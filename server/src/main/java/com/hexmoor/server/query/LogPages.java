@@ -18,24 +18,21 @@ final class LogPages {
 
     private LogPages() {}
 
-    /** Answers a {@link Query.Log}. Every operation through toPosition must be decided and written. */
+    /** Answers a {@link Query.Log}. Every operation through toPosition must be decided. */
     static Reply readPart(HistoryScanner scanner, int ledger, long fromPosition, long toPosition) {
         var page = new RecordPage.Builder();
         var in = new ByteReader();
         var participants = new int[Operation.MAX_PARTICIPANTS];
         HistoryRecord record = scanner.record;
-        boolean found = scanner.advanceToPosition(fromPosition);
+        boolean found = scanner.seekPosition(fromPosition);
         for (; found && record.position <= toPosition; found = scanner.next()) {
-            if (record.isMark()) {
-                continue;
-            }
             in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
             OperationCodec.decodeParticipants(in, participants);
             if (participants[0] != ledger) {
                 continue;
             }
             int outcome = RecordDecoder.getDecidedOutcome(record);
-            addRecord(record, Outcome.isDuplicate(outcome) ? scanner.readOriginal().position : 0, page);
+            addRecord(record, Outcome.isDuplicate(outcome) ? record.originalPosition : 0, page);
             if (page.getByteCount() >= MAX_PART_BYTES) {
                 return new Reply.Records(record.position, List.of(), page.buildPage());
             }

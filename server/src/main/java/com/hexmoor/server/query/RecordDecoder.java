@@ -22,7 +22,7 @@ final class RecordDecoder {
 
     /** Decodes record into operation if it changed the ledger: it committed, and not as a duplicate. */
     boolean decodeIfApplied(HistoryRecord record) {
-        if (record.isMark() || getDecidedOutcome(record) != Outcome.COMMITTED) {
+        if (getDecidedOutcome(record) != Outcome.COMMITTED) {
             return false;
         }
         in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();

@@ -25,7 +25,6 @@ public final class ReplicaQueries {
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
-    private final DecidedHistory history;
     private final SnapshotQueries snapshots;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
     private final TailFilters tailFilters = new TailFilters();
@@ -37,8 +36,7 @@ public final class ReplicaQueries {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;
-        history = new DecidedHistory(view);
-        snapshots = new SnapshotQueries(view, history, queues);
+        snapshots = new SnapshotQueries(view, queues);
     }
 
     /** Accepts a QUERY message after its ledger; {@link #doWork} starts it. */
@@ -116,7 +114,6 @@ public final class ReplicaQueries {
             case Query.Statement statement ->
                 answerInBackground(
                         pending,
-                        decidedPosition,
                         queues.statementQueue,
                         scanner -> new StatementReader(scanner, tailFilters, ledger, statement, decidedPosition)
                                 .readPage());
@@ -124,7 +121,6 @@ public final class ReplicaQueries {
                 long toPosition = Math.min(position, decidedPosition);
                 answerInBackground(
                         pending,
-                        toPosition,
                         queues.choosePageQueue(),
                         scanner -> LogPages.readPart(scanner, ledger, log.fromPosition(), toPosition));
             }
@@ -134,8 +130,15 @@ public final class ReplicaQueries {
     }
 
     private void answerInBackground(
-            PendingQuery pending, long position, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
-        history.scan(position, queue, scanner -> pending.encodeAnswer(() -> reader.apply(scanner)), pending::finish);
+            PendingQuery pending, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
+        view.getHistory()
+                .scan(
+                        queue,
+                        scanner -> pending.encodeAnswer(() -> reader.apply(scanner)),
+                        pending::finish,
+                        cause -> pending.fail(
+                                ErrorCode.LEDGER_UNAVAILABLE,
+                                describeReplica() + " cannot read its history: " + cause.getMessage()));
     }
 
     /** Answers unless the operation is still undecided. */

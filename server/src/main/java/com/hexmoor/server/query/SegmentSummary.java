@@ -5,37 +5,89 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.storage.history.HistorySummaryFile;
+import com.hexmoor.server.storage.history.SegmentRange;
+import java.util.PriorityQueue;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists, for each account, the records of one history segment that changed its balance.
+ * Lists, for each account, the blocks of one sealed segment that changed its balance. It is a function of the segment,
+ * so it has the same bytes on every replica.
  *
  * <pre>
- * root:  the varints of Bounds, then for each block: varint first account, varint file offset
- * block: for each account: varint account delta, signed varint net amount, varint byte count, varint offset deltas
+ * root:  for each block of the summary: varint first account, varint file offset
+ * block: for each account: varint account delta, signed varint net amount, varint byte count, varint block deltas
  * </pre>
  */
-final class SegmentSummary {
+public final class SegmentSummary {
     private static final int BLOCK_BYTES = 16 << 10;
 
-    /** The extent of a segment. firstPosition is that of its first applied operation, or 0 if it has none. */
-    record Bounds(long firstPosition, long lastPosition, long lastTimeMillis) {}
+    /** Rows are sorted and encoded in runs, which are then merged, so that a segment's rows are never all in memory. */
+    private static final int ROWS_PER_RUN = 1 << 17;
 
     /**
      * What a segment holds for one account.
      *
      * @param netAmount the account's change of balance over the segment, wrapped to 64 bits
-     * @param offsetDeltas varints whose running sums are its records' offsets from the start of the segment
+     * @param blockDeltas varints whose running sums are the indexes of the segment's blocks
      */
-    record Postings(Bounds bounds, long netAmount, ByteReader offsetDeltas) {}
+    record Postings(long netAmount, ByteReader blockDeltas) {}
+
+    /** Reads the entries of a summary block or of a run. */
+    private static final class EntryReader {
+        final int runIndex;
+        final ByteReader in;
+        final ByteReader blockDeltas = new ByteReader();
+        long account;
+        long netAmount;
+
+        EntryReader(int runIndex, ByteReader in) {
+            this.runIndex = runIndex;
+            this.in = in;
+        }
+
+        boolean readNext() {
+            if (!in.hasRemaining()) {
+                return false;
+            }
+            account += in.readVarint();
+            netAmount = in.readSignedVarint();
+            int length = in.readCount();
+            blockDeltas.wrap(in.getArray(), in.skip(length), length);
+            return true;
+        }
+    }
+
+    private static final class EntryWriter {
+        final ByteWriter out = new ByteWriter();
+        final ByteWriter blockDeltas = new ByteWriter();
+        long previousAccount;
+        long previousBlock;
+        long netAmount;
+
+        void addBlock(long block) {
+            if (blockDeltas.isEmpty() || block != previousBlock) {
+                blockDeltas.writeVarint(block - previousBlock);
+                previousBlock = block;
+            }
+        }
+
+        void finishEntry(long account) {
+            out.writeVarint(account - (out.isEmpty() ? 0 : previousAccount)).writeSignedVarint(netAmount);
+            out.writeVarint(blockDeltas.getLength()).writeBytes(blockDeltas);
+            blockDeltas.clear();
+            previousAccount = account;
+            previousBlock = 0;
+            netAmount = 0;
+        }
+    }
 
     private final LongArrayList accounts = new LongArrayList();
-    private final LongArrayList offsets = new LongArrayList();
+    private final IntArrayList blocks = new IntArrayList();
     private final LongArrayList amounts = new LongArrayList();
-    private long firstPosition;
-    private long lastPosition;
-    private long lastTimeMillis;
+    private final PriorityQueue<EntryReader> runs = new PriorityQueue<>((left, right) ->
+            left.account == right.account ? left.runIndex - right.runIndex : Long.compare(left.account, right.account));
 
     private SegmentSummary() {}
 
@@ -45,7 +97,6 @@ final class SegmentSummary {
         if (directory == null) {
             return null;
         }
-        var bounds = new Bounds(directory.readVarint(), directory.readVarint(), directory.readVarint());
         long blockOffset = -1;
         while (directory.hasRemaining() && directory.readVarint() <= account) {
             blockOffset = directory.readVarint();
@@ -54,86 +105,98 @@ final class SegmentSummary {
         if (block == null) {
             return null;
         }
-        for (long current = 0; block.hasRemaining() && current <= account; ) {
-            current += block.readVarint();
-            long netAmount = block.readSignedVarint();
-            int length = block.readCount();
-            int offset = block.skip(length);
-            if (current == account) {
-                return new Postings(bounds, netAmount, block.wrap(block.getArray(), offset, length));
+        for (var entry = new EntryReader(0, block); entry.readNext() && entry.account <= account; ) {
+            if (entry.account == account) {
+                return new Postings(entry.netAmount, entry.blockDeltas);
             }
         }
-        return new Postings(bounds, 0, new ByteReader());
+        return new Postings(0, new ByteReader());
     }
 
-    /** Writes the summary of segment, whose records must all be decided and written. */
-    static void build(HistoryScanner scanner, int ledger, long segment, HistorySummaryFile file) {
+    /** Writes the summary of a sealed segment. */
+    public static void build(HistoryScanner scanner, int ledger, SegmentRange range, HistorySummaryFile file) {
         var summary = new SegmentSummary();
-        summary.collectRows(scanner, ledger, segment);
-        summary.writeBlocks(file);
+        summary.collectRuns(scanner, ledger, range);
+        summary.mergeRuns(file);
     }
 
-    private void collectRows(HistoryScanner scanner, int ledger, long segment) {
+    private void collectRuns(HistoryScanner scanner, int ledger, SegmentRange range) {
         var decoder = new RecordDecoder();
-        Operation operation = decoder.operation;
-        long startLocation = segment * scanner.getSegmentBytes();
-        scanner.seekSegment(segment);
-        while (scanner.getNextLocation() - startLocation < scanner.getSegmentBytes() && scanner.next()) {
-            lastPosition = scanner.record.position;
-            lastTimeMillis = Math.max(lastTimeMillis, scanner.record.timeMillis);
-            if (!decoder.decodeIfApplied(scanner.record)) {
-                continue;
+        scanner.seekPosition(range.afterPosition() + 1);
+        int block = 0;
+        do {
+            if (decoder.decodeIfApplied(scanner.record)) {
+                addRows(decoder.operation, ledger, block);
             }
-            firstPosition = firstPosition == 0 ? lastPosition : firstPosition;
-            long offset = scanner.getLocation() - startLocation;
-            if (operation.type == Operation.OPEN_ACCOUNT) {
-                addRow(operation.account, offset, operation.openingBalance);
+            block += scanner.isAtBlockEnd() ? 1 : 0;
+            if (accounts.size() >= ROWS_PER_RUN) {
+                finishRun();
             }
-            for (int leg = 0; leg < operation.legCount; leg++) {
-                if (operation.legLedgers[leg] == ledger) {
-                    addRow(operation.legAccounts[leg], offset, operation.legAmounts[leg]);
-                }
+        } while (scanner.record.position < range.lastPosition() && scanner.next());
+        finishRun();
+    }
+
+    private void addRows(Operation operation, int ledger, int block) {
+        if (operation.type == Operation.OPEN_ACCOUNT) {
+            addRow(operation.account, block, operation.openingBalance);
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            if (operation.legLedgers[leg] == ledger) {
+                addRow(operation.legAccounts[leg], block, operation.legAmounts[leg]);
             }
         }
     }
 
-    private void addRow(long account, long offset, long amount) {
+    private void addRow(long account, int block, long amount) {
         accounts.addLong(account);
-        offsets.addLong(offset);
+        blocks.addInt(block);
         amounts.addLong(amount);
     }
 
-    private void writeBlocks(HistorySummaryFile file) {
+    private void finishRun() {
         long[] keys = accounts.toLongArray();
         int[] order = RadixSort.sortIndexes(keys, keys.length);
+        var writer = new EntryWriter();
+        for (int index = 0; index < order.length; index++) {
+            int row = order[index];
+            writer.netAmount += amounts.getLong(row);
+            writer.addBlock(blocks.getInt(row));
+            if (index + 1 == order.length || keys[order[index + 1]] != keys[row]) {
+                writer.finishEntry(keys[row]);
+            }
+        }
+        var run = new EntryReader(runs.size(), new ByteReader(writer.out.toByteArray()));
+        if (run.readNext()) {
+            runs.add(run);
+        }
+        accounts.clear();
+        blocks.clear();
+        amounts.clear();
+    }
+
+    private void mergeRuns(HistorySummaryFile file) {
         var directory = new ByteWriter();
-        directory.writeVarint(firstPosition).writeVarint(lastPosition).writeVarint(lastTimeMillis);
-        var block = new ByteWriter();
-        var offsetDeltas = new ByteWriter();
-        long previousAccount = 0;
-        for (int index = 0; index < order.length; ) {
-            long account = keys[order[index]];
-            long netAmount = 0;
-            long previousOffset = 0;
-            offsetDeltas.clear();
-            for (; index < order.length && keys[order[index]] == account; index++) {
-                netAmount += amounts.getLong(order[index]);
-                long offset = offsets.getLong(order[index]);
-                if (offsetDeltas.isEmpty() || offset != previousOffset) {
-                    offsetDeltas.writeVarint(offset - previousOffset);
-                    previousOffset = offset;
+        var writer = new EntryWriter();
+        while (!runs.isEmpty()) {
+            long account = runs.element().account;
+            while (!runs.isEmpty() && runs.element().account == account) {
+                EntryReader run = runs.remove();
+                writer.netAmount += run.netAmount;
+                for (long block = 0; run.blockDeltas.hasRemaining(); ) {
+                    block += run.blockDeltas.readVarint();
+                    writer.addBlock(block);
+                }
+                if (run.readNext()) {
+                    runs.add(run);
                 }
             }
-            if (block.isEmpty()) {
+            if (writer.out.isEmpty()) {
                 directory.writeVarint(account);
-                previousAccount = 0;
             }
-            block.writeVarint(account - previousAccount).writeSignedVarint(netAmount);
-            block.writeVarint(offsetDeltas.getLength()).writeBytes(offsetDeltas);
-            previousAccount = account;
-            if (block.getLength() >= BLOCK_BYTES || index == order.length) {
-                directory.writeVarint(file.appendBlock(block));
-                block.clear();
+            writer.finishEntry(account);
+            if (writer.out.getLength() >= BLOCK_BYTES || runs.isEmpty()) {
+                directory.writeVarint(file.appendBlock(writer.out));
+                writer.out.clear();
             }
         }
         file.appendRootBlock(directory);

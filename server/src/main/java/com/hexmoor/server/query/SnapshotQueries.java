@@ -1,6 +1,8 @@
 package com.hexmoor.server.query;
 
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.storage.AccountVisitor;
+import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +31,6 @@ final class SnapshotQueries {
     }
 
     private final ReplicaView view;
-    private final DecidedHistory history;
     private final QueryQueues queues;
     private final ArrayDeque<PendingQuery> waiting = new ArrayDeque<>();
     private final List<CachedSnapshot> cache = new ArrayList<>();
@@ -38,9 +39,8 @@ final class SnapshotQueries {
     private @Nullable LongConsumer onCaptureDecided;
     private @Nullable AccountSnapshot builtSnapshot;
 
-    SnapshotQueries(ReplicaView view, DecidedHistory history, QueryQueues queues) {
+    SnapshotQueries(ReplicaView view, QueryQueues queues) {
         this.view = view;
-        this.history = history;
         this.queues = queues;
     }
 
@@ -118,15 +118,21 @@ final class SnapshotQueries {
         var collector = new AccountSnapshot.Collector();
         startCapture(
                 collector,
-                captured -> history.scan(
-                        captured,
-                        queues.snapshotQueue,
-                        scanner -> new AccountSnapshot(
-                                position, collector, new UndoLog(scanner, ledger, position, captured)),
-                        snapshot -> {
-                            builtSnapshot = snapshot;
-                            isBusy = false;
-                        }));
+                captured -> view.getHistory()
+                        .scan(
+                                queues.snapshotQueue,
+                                scanner -> new AccountSnapshot(
+                                        position, collector, new UndoLog(scanner, ledger, position, captured)),
+                                snapshot -> {
+                                    builtSnapshot = snapshot;
+                                    isBusy = false;
+                                },
+                                cause -> {
+                                    waiting.stream()
+                                            .filter(pending -> pending.query.position() == position)
+                                            .forEach(pending -> fail(pending, cause));
+                                    isBusy = false;
+                                }));
     }
 
     /** Answers every waiting totals query from one capture. */
@@ -139,14 +145,19 @@ final class SnapshotQueries {
         startCapture(totals, captured -> {
             isBusy = false;
             for (PendingQuery pending : group) {
-                history.scan(
-                        captured,
-                        queues.snapshotQueue,
-                        scanner -> pending.encodeAnswer(
-                                () -> totals.computeTotals(scanner, pending.query.position(), captured)),
-                        pending::finish);
+                view.getHistory()
+                        .scan(
+                                queues.snapshotQueue,
+                                scanner -> pending.encodeAnswer(
+                                        () -> totals.computeTotals(scanner, pending.query.position(), captured)),
+                                pending::finish,
+                                cause -> fail(pending, cause));
             }
         });
+    }
+
+    private static void fail(PendingQuery pending, HistoryUnavailableException cause) {
+        pending.fail(ErrorCode.LEDGER_UNAVAILABLE, "the replica cannot read its history: " + cause.getMessage());
     }
 
     private void startCapture(AccountVisitor visitor, LongConsumer onDecided) {

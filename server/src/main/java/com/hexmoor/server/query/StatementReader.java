@@ -8,16 +8,18 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.storage.history.HistorySummaryFile;
+import com.hexmoor.server.storage.history.SegmentRange;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a statement: full segments through their summaries, and the rest through filters. */
+/** Reads one page of a statement: sealed segments through their summaries, and the rest through filters. */
 final class StatementReader {
-    // A page ends early at these limits, so that its time is bounded however long the history is.
-    private static final int MAX_BUILT_SUMMARIES = 8;
-    private static final int MAX_READ_SUMMARIES = 16_384;
+    // A page ends early at this cost, so that its time is bounded however long the history is. A local read costs 1.
+    private static final int MAX_PAGE_COST = 16_384;
+    private static final int BUILD_COST = MAX_PAGE_COST / 4;
 
     private final HistoryScanner scanner;
     private final TailFilters tailFilters;
@@ -31,9 +33,9 @@ final class StatementReader {
     private long balance;
     private boolean isPastTimeRange;
     private boolean hasMore;
-    private int builtSummaryCount;
+    private int pageCost;
 
-    /** Every operation through readPosition must be decided and written. */
+    /** Every operation through readPosition must be decided. */
     StatementReader(
             HistoryScanner scanner, TailFilters tailFilters, int ledger, Query.Statement query, long readPosition) {
         this.scanner = scanner;
@@ -47,27 +49,17 @@ final class StatementReader {
     }
 
     Reply readPage() {
-        long segmentBytes = scanner.getSegmentBytes();
-        long startLocation = scanner.findLocationBeforePosition(position + 1);
-        long timeRangeLocation = scanner.findLocationBeforeTime(query.fromTimeMillis());
-        long summarizedCount = Math.min(
-                scanner.getFullSegmentCount(), scanner.findLocationBeforePosition(readPosition) / segmentBytes);
-        long firstSegment = startLocation / segmentBytes;
-        for (long segment = firstSegment; segment < summarizedCount && !isFinished(); segment++) {
-            readSegment(segment, startLocation, (segment + 1) * segmentBytes <= timeRangeLocation);
-            hasMore |= !isFinished()
-                    && position > query.cursor().position()
-                    && (builtSummaryCount >= MAX_BUILT_SUMMARIES || segment - firstSegment >= MAX_READ_SUMMARIES);
+        long sealedPosition = Math.min(scanner.getSealedPosition(), readPosition);
+        SegmentRange range = position < sealedPosition ? scanner.findSealedSegment(position + 1) : null;
+        // During a replay after a restart, readPosition can be inside a sealed segment.
+        while (range != null && range.lastPosition() <= readPosition) {
+            readSegment(range);
+            hasMore |= !isFinished() && pageCost >= MAX_PAGE_COST;
+            range = isFinished() || position >= sealedPosition ? null : scanner.readSegmentRange(range.number() + 1);
         }
-        if (firstSegment >= summarizedCount) {
-            scanner.seekRecord(startLocation);
-        } else if (!isFinished()) {
-            scanner.seekSegment(summarizedCount);
-        }
-        tailFilters.removeFiltersBefore(summarizedCount * segmentBytes);
-        boolean hasRecords = true;
-        while (hasRecords) {
-            hasRecords = readTailChunk();
+        tailFilters.removeFiltersThrough(sealedPosition);
+        for (long scannedPosition = position; !isFinished() && scannedPosition < readPosition; ) {
+            scannedPosition = readTailChunk(scannedPosition);
         }
         if (!isOpened && !hasMore) {
             return new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist");
@@ -81,68 +73,87 @@ final class StatementReader {
         return hasMore || (isPastTimeRange && isOpened);
     }
 
-    private void readSegment(long segment, long startLocation, boolean precedesTimeRange) {
-        SegmentSummary.Postings postings = loadPostings(segment);
-        ByteReader offsetDeltas = postings.offsetDeltas();
-        if (precedesTimeRange && position < postings.bounds().firstPosition()) {
+    private void readSegment(SegmentRange range) {
+        SegmentSummary.Postings postings = loadPostings(range);
+        ByteReader blockDeltas = postings.blockDeltas();
+        if (range.lastTimeMillis() < query.fromTimeMillis() && position <= range.afterPosition()) {
             balance += postings.netAmount();
-            isOpened |= offsetDeltas.hasRemaining();
+            isOpened |= blockDeltas.hasRemaining();
         } else {
-            for (long location = segment * scanner.getSegmentBytes(); offsetDeltas.hasRemaining() && !isFinished(); ) {
-                location += offsetDeltas.readVarint();
-                scanner.seekRecord(location);
-                if (location >= startLocation && scanner.next() && decoder.decodeIfApplied(scanner.record)) {
-                    applyRecord(scanner.record);
-                }
+            for (int block = 0; blockDeltas.hasRemaining() && !isFinished(); ) {
+                block += blockDeltas.readVarintAsInt();
+                readBlock(range, block);
             }
         }
         if (!hasMore) {
-            position = Math.max(position, postings.bounds().lastPosition());
-            isPastTimeRange |= postings.bounds().lastTimeMillis() >= query.toTimeMillis();
+            position = range.lastPosition();
+            isPastTimeRange |= range.lastTimeMillis() >= query.toTimeMillis();
         }
     }
 
-    private SegmentSummary.Postings loadPostings(long segment) {
-        try (HistorySummaryFile file = scanner.openSummary(segment)) {
+    private void readBlock(SegmentRange range, int block) {
+        if (scanner.getBlockEndPosition(range, block) <= position) {
+            return;
+        }
+        scanner.seekPosition(Math.max(position, scanner.getBlockEndPosition(range, block - 1)) + 1);
+        do {
+            if (decoder.decodeIfApplied(scanner.record)) {
+                applyRecord(scanner.record);
+            }
+        } while (!isFinished() && !scanner.isAtBlockEnd() && scanner.next());
+    }
+
+    private SegmentSummary.Postings loadPostings(SegmentRange range) {
+        pageCost++;
+        try (HistorySummaryFile file = scanner.openSummary(range.number())) {
             SegmentSummary.Postings postings = SegmentSummary.findPostings(file, query.account());
             if (postings == null) {
-                builtSummaryCount++;
-                SegmentSummary.build(scanner, ledger, segment, file);
+                pageCost += BUILD_COST;
+                SegmentSummary.build(scanner, ledger, range, file);
                 postings = SegmentSummary.findPostings(file, query.account());
             }
             if (postings == null) {
-                throw new CorruptDataException("the new summary of segment=" + segment + " fails its checksum");
+                throw new CorruptDataException("the new summary of segment=" + range.number() + " fails its checksum");
             }
             return postings;
         }
     }
 
-    /** Reads or skips the rest of the scanner's chunk, and returns whether to continue. */
-    private boolean readTailChunk() {
-        long startLocation = scanner.getNextLocation();
-        TailFilters.Filter known = tailFilters.findFilter(startLocation);
-        if (known != null && !known.mayContain(query.account())) {
-            scanner.seekRecord(known.endLocation);
-            return !isFinished();
-        }
-        int chunkBytes = TailFilters.getChunkBytes(scanner.getSegmentBytes());
-        TailFilters.Filter built = known == null ? new TailFilters.Filter(startLocation, chunkBytes) : null;
-        long endLocation = (startLocation / chunkBytes + 1) * chunkBytes;
-        while (scanner.getNextLocation() < endLocation) {
-            if (isFinished() || !scanner.next() || scanner.record.position > readPosition) {
-                return false;
+    /** Reads or skips the records of one filter after afterPosition, and returns the position that it has reached. */
+    private long readTailChunk(long afterPosition) {
+        TailFilters.Filter next = tailFilters.findNextFilter(afterPosition);
+        if (next != null && next.afterPosition <= afterPosition) {
+            if (next.mayContain(query.account())) {
+                readTailRecords(afterPosition, Math.min(next.lastPosition, readPosition), null);
             }
-            if (decoder.decodeIfApplied(scanner.record)) {
-                applyRecord(scanner.record);
-                if (built != null) {
-                    built.addOperation(decoder.operation, ledger);
+            return next.lastPosition;
+        }
+        var built = new TailFilters.Filter(afterPosition, scanner.getSegmentBytes());
+        long throughPosition = next == null ? readPosition : Math.min(next.afterPosition, readPosition);
+        long reachedPosition = readTailRecords(afterPosition, throughPosition, built);
+        if (built.isFull()) {
+            tailFilters.addFilter(built, reachedPosition);
+        }
+        return reachedPosition;
+    }
+
+    /** Returns the position of the record that has filled built, or else throughPosition. */
+    private long readTailRecords(long afterPosition, long throughPosition, TailFilters.@Nullable Filter built) {
+        HistoryRecord record = scanner.record;
+        boolean hasRecord = scanner.seekPosition(afterPosition + 1);
+        for (; hasRecord && record.position <= throughPosition && !isFinished(); hasRecord = scanner.next()) {
+            boolean isApplied = decoder.decodeIfApplied(record);
+            if (isApplied) {
+                applyRecord(record);
+            }
+            if (built != null) {
+                built.addRecord(record.payloadLength, isApplied ? decoder.operation : null, ledger);
+                if (built.isFull()) {
+                    return record.position;
                 }
             }
         }
-        if (built != null) {
-            tailFilters.addFilter(built, scanner.getNextLocation());
-        }
-        return true;
+        return throughPosition;
     }
 
     /** Applies the record that the decoder holds. */

@@ -10,24 +10,35 @@ import org.jspecify.annotations.Nullable;
  * as it scans, so that the next one skips most of that tail. Only the statement queue uses them.
  */
 final class TailFilters {
-    private static final int MAX_CHUNK_BYTES = 256 << 10;
+    private static final int MAX_CHUNK_BYTES = 128 << 10;
     private static final int PROBE_COUNT = 3;
     private static final int PROBE_HASH_BITS = 21;
 
-    /** The accounts whose balances the records in [startLocation, endLocation) change. */
+    /** The accounts whose balances the records in (afterPosition, lastPosition] change. */
     static final class Filter {
-        final long startLocation;
-        long endLocation;
+        final long afterPosition;
+        long lastPosition;
 
         private final long[] words;
+        private int remainingBytes;
 
         /** The filter has about 14 bits for each leg of a chunk of two-leg transfers. */
-        Filter(long startLocation, int chunkBytes) {
-            this.startLocation = startLocation;
-            words = new long[chunkBytes / 2 / Long.SIZE];
+        Filter(long afterPosition, long segmentBytes) {
+            this.afterPosition = afterPosition;
+            remainingBytes = (int) Math.min(MAX_CHUNK_BYTES, segmentBytes / 8);
+            words = new long[remainingBytes / Long.SIZE];
         }
 
-        void addOperation(Operation operation, int ledger) {
+        boolean isFull() {
+            return remainingBytes <= 0;
+        }
+
+        /** operation is null if the record has changed no balance. */
+        void addRecord(int payloadLength, @Nullable Operation operation, int ledger) {
+            remainingBytes -= payloadLength;
+            if (operation == null) {
+                return;
+            }
             if (operation.type == Operation.OPEN_ACCOUNT) {
                 addAccount(operation.account);
             }
@@ -60,25 +71,21 @@ final class TailFilters {
         }
     }
 
-    private final TreeMap<Long, Filter> filtersByEndLocation = new TreeMap<>();
+    private final TreeMap<Long, Filter> filtersByLastPosition = new TreeMap<>();
 
-    static int getChunkBytes(long segmentBytes) {
-        return (int) Math.min(MAX_CHUNK_BYTES, segmentBytes / 8);
-    }
-
-    /** Returns the filter that covers the record at location, if any. */
+    /** Returns the first filter that ends after position, if any. */
     @Nullable
-    Filter findFilter(long location) {
-        var entry = filtersByEndLocation.higherEntry(location);
-        return entry != null && entry.getValue().startLocation <= location ? entry.getValue() : null;
+    Filter findNextFilter(long position) {
+        var entry = filtersByLastPosition.higherEntry(position);
+        return entry == null ? null : entry.getValue();
     }
 
-    void addFilter(Filter filter, long endLocation) {
-        filter.endLocation = endLocation;
-        filtersByEndLocation.put(endLocation, filter);
+    void addFilter(Filter filter, long lastPosition) {
+        filter.lastPosition = lastPosition;
+        filtersByLastPosition.put(lastPosition, filter);
     }
 
-    void removeFiltersBefore(long location) {
-        filtersByEndLocation.headMap(location, true).clear();
+    void removeFiltersThrough(long position) {
+        filtersByLastPosition.headMap(position, true).clear();
     }
 }

@@ -22,7 +22,7 @@ public final class UndoLog {
     private final Long2ObjectHashMap<Terms> earlierTerms = new Long2ObjectHashMap<>();
     private final LongHashSet openedAccounts = new LongHashSet();
 
-    /** Reads the operations in (afterPosition, toPosition], which must be decided and written. */
+    /** Reads the operations in (afterPosition, toPosition], which must be decided. */
     UndoLog(HistoryScanner scanner, int ledger, long afterPosition, long toPosition) {
         visitAppliedOperations(
                 scanner,
@@ -47,18 +47,16 @@ public final class UndoLog {
         var log = new UndoLog();
         var decoder = new RecordDecoder();
         HistoryRecord record = scanner.record;
-        boolean found = scanner.advanceToPosition(afterPosition + 1);
-        for (int count = 0; found && count < maxRecordCount; count++, found = scanner.next()) {
-            if (record.position <= toPosition
-                    && record.outcome != Outcome.UNDECIDED
-                    && decoder.decodeIfApplied(record)) {
+        boolean found = scanner.seekPosition(afterPosition + 1);
+        for (int count = 0; found && record.position <= toPosition; count++, found = scanner.next()) {
+            if (count == maxRecordCount) {
+                return null;
+            }
+            if (record.outcome != Outcome.UNDECIDED && decoder.decodeIfApplied(record)) {
                 log.addOperation(ledger, accounts, record, decoder.operation);
             }
-            if (record.position >= toPosition) {
-                return log;
-            }
         }
-        return null;
+        return scanner.getEndPosition() >= toPosition ? log : null;
     }
 
     /** Returns whether the account was opened between the two positions, and so has no earlier state. */
@@ -70,7 +68,7 @@ public final class UndoLog {
     static void visitAppliedOperations(
             HistoryScanner scanner, long afterPosition, long toPosition, BiConsumer<HistoryRecord, Operation> visitor) {
         var decoder = new RecordDecoder();
-        boolean found = afterPosition < toPosition && scanner.advanceToPosition(afterPosition + 1);
+        boolean found = afterPosition < toPosition && scanner.seekPosition(afterPosition + 1);
         for (; found && scanner.record.position <= toPosition; found = scanner.next()) {
             if (decoder.decodeIfApplied(scanner.record)) {
                 visitor.accept(scanner.record, decoder.operation);
@@ -96,8 +94,8 @@ public final class UndoLog {
         if (operation.type == Operation.OPEN_ACCOUNT) {
             openedAccounts.add(operation.account);
         } else if (operation.type == Operation.UPDATE_ACCOUNT && !earlierTerms.containsKey(operation.account)) {
-            int state = record.auxiliary < 0 ? Operation.STATE_FROZEN : Operation.STATE_OPEN;
-            earlierTerms.put(operation.account, new Terms(record.auxiliary & Long.MAX_VALUE, state));
+            int state = record.previousTerms < 0 ? Operation.STATE_FROZEN : Operation.STATE_OPEN;
+            earlierTerms.put(operation.account, new Terms(record.previousTerms & Long.MAX_VALUE, state));
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             if (operation.legLedgers[leg] == ledger && accounts.test(operation.legAccounts[leg])) {

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkpointer {
     /** What a checkpoint holds besides the accounts. */
-    record Metadata(long historyLocation, byte[] idManifest, byte[] engineState) {
+    record Metadata(long historyPosition, byte[] idManifest, byte[] engineState) {
         byte[] encode() {
             return new ByteWriter()
-                    .writeVarint(historyLocation)
+                    .writeVarint(historyPosition)
                     .writeSizedBytes(idManifest)
                     .writeSizedBytes(engineState)
                     .toByteArray();
@@ -82,7 +82,7 @@ final class Checkpointer {
     private final class Attempt {
         private final CheckpointStore.Writer writer;
         private final TableScan scan;
-        private final long historyLocation;
+        private final long historyPosition;
         private final ByteWriter engineState = new ByteWriter();
         private byte @Nullable [] idManifest;
         private boolean historyDurable;
@@ -94,7 +94,7 @@ final class Checkpointer {
             checkpointedDecidedCount = engine.getDecidedCount();
             checkpointedOperationPosition = engine.getLastOperationPosition();
             engine.markCursor();
-            historyLocation = history.getEndLocation();
+            historyPosition = history.getEndPosition();
             engine.encodeState(engineState);
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full);
@@ -115,7 +115,7 @@ final class Checkpointer {
             }
             if (historyDurable && idManifest != null && !committing) {
                 committing = true;
-                writer.commit(new Metadata(historyLocation, idManifest, engineState.toByteArray()).encode(), () -> {
+                writer.commit(new Metadata(historyPosition, idManifest, engineState.toByteArray()).encode(), () -> {
                     idIndex.confirmCheckpoint();
                     completedCount++;
                     attempt = null;

@@ -61,13 +61,13 @@ final class Replica implements ReplicaView {
         byte[] stored = checkpoints.load(accounts::restoreAccount);
         Checkpointer.Metadata metadata = stored == null ? null : Checkpointer.Metadata.decode(stored);
         accounts.markCheckpointed();
-        long replayLocation = metadata == null ? 0 : metadata.historyLocation();
+        long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
         long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
         idIndex = new IdIndex(
                 runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), idMemoryBytes);
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
-            history = new History(runtime, directory.getHistoryDirectory(), replayLocation);
+            history = new History(runtime, directory.getHistoryDirectory(), checkpointPosition);
         } catch (CorruptDataException exception) {
             idIndex.close();
             throw exception;
@@ -90,7 +90,7 @@ final class Replica implements ReplicaView {
                 inbox,
                 history,
                 idIndex,
-                replayLocation,
+                directory.openMigratedHistory(),
                 memoryBytes,
                 OutcomeRepair.DELAY_NANOS);
         catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memoryBytes);
@@ -123,11 +123,11 @@ final class Replica implements ReplicaView {
         long deadline = input.doWork(nowNanos, diskFull);
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
-        if (!isRecovering() && !diskFull) {
+        if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
-        return Math.min(deadline, Math.min(history.doWork(nowNanos), idIndex.doWork(nowNanos)));
+        return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
     }
 
     void onFetchHistory(Link link, ByteReader request) {

@@ -222,7 +222,7 @@ final class ReplicaHost {
         register(
                 "history_bytes",
                 "The size of the history.",
-                () -> replica.getHistory().getEndLocation());
+                () -> replica.getHistory().getByteCount());
     }
 
     private void register(String name, String help, DoubleSupplier value) {

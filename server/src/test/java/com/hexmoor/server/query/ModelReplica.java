@@ -9,9 +9,9 @@ import com.hexmoor.server.wire.LogCursor;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
@@ -24,7 +24,7 @@ final class ModelReplica implements ReplicaView {
     private final ModelLog log;
     private final int ledger;
     private final History history;
-    private final Map<Long, Long> locations = new HashMap<>();
+    private final Set<Long> positions = new HashSet<>();
     private long executedPosition;
     private long decidedPosition;
 
@@ -40,10 +40,13 @@ final class ModelReplica implements ReplicaView {
             ModelLog.Item item = log.items.get((int) executedPosition++);
             if (item.operation().findParticipant(ledger) >= 0) {
                 ByteWriter payload = item.encodePayload();
-                long location = history.reserve(payload.getLength());
-                history.write(location, item.position(), item.timeMillis(), payload.getArray(), 0, payload.getLength());
-                history.setAuxiliary(location, locations.getOrDefault(item.originalPosition(), item.auxiliary()));
-                locations.put(item.position(), location);
+                history.write(
+                        history.reserve(item.position(), item.timeMillis(), payload.getLength()),
+                        payload.getArray(),
+                        0);
+                history.setPreviousTermsAt(item.position(), item.auxiliary());
+                history.setOriginalAt(item.position(), item.originalPosition(), 0);
+                positions.add(item.position());
             }
             if (executedPosition % 37 == 0 || executedPosition == newExecutedPosition) {
                 history.appendMark(new LogCursor(executedPosition, 0));
@@ -51,14 +54,14 @@ final class ModelReplica implements ReplicaView {
         }
         while (decidedPosition < newDecidedPosition) {
             ModelLog.Item item = log.items.get((int) decidedPosition++);
-            if (locations.containsKey(item.position()) && item.position() != lostOutcomePosition) {
-                history.setOutcome(locations.get(item.position()), item.outcome());
+            if (positions.contains(item.position()) && item.position() != lostOutcomePosition) {
+                history.setOutcomeAt(item.position(), item.outcome());
             }
         }
     }
 
     long doWork(long nowNanos) {
-        return Math.min(queries.doWork(nowNanos), history.doWork(nowNanos));
+        return Math.min(queries.doWork(nowNanos), history.doWork(nowNanos, decidedPosition));
     }
 
     @Override
@@ -84,7 +87,7 @@ final class ModelReplica implements ReplicaView {
     /** The model's ids are the positions of their first use. */
     @Override
     public long findLocation(long principal, long idHigh, long idLow) {
-        return principal == ModelLog.PRINCIPAL ? locations.getOrDefault(idLow, -1L) : -1;
+        return principal == ModelLog.PRINCIPAL && positions.contains(idLow) ? idLow : -1;
     }
 
     @Override

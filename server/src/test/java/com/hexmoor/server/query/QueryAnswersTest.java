@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +100,7 @@ class QueryAnswersTest {
     @Test
     void damagedSummariesAreRebuilt() {
         QueryCluster cluster = startCluster(0);
+        cluster.cluster.getScheduler().runFor(5 * Scheduler.SECOND);
         long account = cluster.log.chooseAccount(0);
         List<Reply.Entry> expected = cluster.log.computeStatement(0, account);
         assertThat(readStatement(cluster, 0, account, 0, Long.MAX_VALUE, 50)).isEqualTo(expected);
@@ -137,7 +139,10 @@ class QueryAnswersTest {
                 .scan(
                         cluster.zones.getFirst().getRunningProcess().createBackgroundQueue("test"),
                         scanner -> new AccountSnapshot(0, collector, new UndoLog(scanner, 0, 0, 0)),
-                        snapshots::add);
+                        snapshots::add,
+                        cause -> {
+                            throw cause;
+                        });
         cluster.cluster.getScheduler().runFor(QueryCluster.TIMEOUT_NANOS);
         var actual = new ArrayList<Reply.Account>();
         for (long next = 0; next >= 0; ) {

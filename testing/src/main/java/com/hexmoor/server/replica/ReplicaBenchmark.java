@@ -152,7 +152,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
                 replica.engine.getStateHash(),
-                replica.getHistory().getEndLocation() / (double) position);
+                replica.getHistory().getByteCount() / (double) position);
     }
 
     private void addOperation() {

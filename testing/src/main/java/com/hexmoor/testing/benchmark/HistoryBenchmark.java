@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.agrona.collections.LongArrayQueue;
 
 /**
  * Appends records of a two-leg transfer's size, then reopens the history and checks every record. One outcome in seven
@@ -27,7 +26,6 @@ public final class HistoryBenchmark {
     private final BenchmarkRuntime runtime;
     private final int delayRecords;
     private final byte[] payload = new byte[PAYLOAD_BYTES];
-    private final LongArrayQueue delayedLocations = new LongArrayQueue(-1);
     private History history;
     private long position;
     private long delayedPosition;
@@ -66,25 +64,31 @@ public final class HistoryBenchmark {
             decideDelayedRecords(position - delayRecords);
             foregroundNanos += System.nanoTime() - startNanos;
             afterSlice.accept(history);
-            runtime.runUntil(history::doWork, () -> history.getUnwrittenBytes() <= MAX_UNWRITTEN_BYTES);
+            runtime.runUntil(this::doWork, () -> history.getUnwrittenBytes() <= MAX_UNWRITTEN_BYTES);
         }
         decideDelayedRecords(position);
         var completions = new ArrayList<Boolean>();
         history.sync(() -> completions.add(true));
-        runtime.runUntil(history::doWork, () -> !completions.isEmpty());
+        runtime.runUntil(this::doWork, () -> !completions.isEmpty());
         return foregroundNanos;
+    }
+
+    void closeHistory() {
+        history.close();
     }
 
     void reopenHistory() {
         history.close();
-        history = new History(runtime, HISTORY_DIRECTORY, history.getEndLocation());
+        history = new History(runtime, HISTORY_DIRECTORY, position);
     }
 
     /** Returns the length of the prefix in which every record has the expected position, payload and outcome. */
     long countCorrectRecords() {
         var counts = new ArrayList<Long>();
-        history.scan(runtime.createBackgroundQueue("scan"), HistoryBenchmark::scanRecords, counts::add);
-        runtime.runUntil(history::doWork, () -> !counts.isEmpty());
+        history.scan(runtime.createBackgroundQueue("scan"), HistoryBenchmark::scanRecords, counts::add, cause -> {
+            throw cause;
+        });
+        runtime.runUntil(this::doWork, () -> !counts.isEmpty());
         return counts.getFirst();
     }
 
@@ -92,15 +96,17 @@ public final class HistoryBenchmark {
         return Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) recordPosition & 63);
     }
 
+    private long doWork(long nowNanos) {
+        return history.doWork(nowNanos, delayedPosition);
+    }
+
     private void appendSlice() {
         for (int index = 0; index < SLICE_RECORDS; index++) {
             Bytes.putLong(payload, 0, ++position);
-            long location = history.reserve(PAYLOAD_BYTES);
-            history.write(location, position, position / SLICE_RECORDS, payload, 0, PAYLOAD_BYTES);
-            if (position % DELAYED_STRIDE == 0) {
-                delayedLocations.addLong(location);
-            } else {
-                history.setOutcome(location, computeOutcome(position));
+            long slot = history.reserve(position, position / SLICE_RECORDS, PAYLOAD_BYTES);
+            history.write(slot, payload, 0);
+            if (position % DELAYED_STRIDE != 0) {
+                history.setOutcome(slot, computeOutcome(position));
             }
         }
         history.appendMark(new LogCursor(position, 0));
@@ -109,7 +115,7 @@ public final class HistoryBenchmark {
     private void decideDelayedRecords(long throughPosition) {
         while (delayedPosition + DELAYED_STRIDE <= throughPosition) {
             delayedPosition += DELAYED_STRIDE;
-            history.setOutcome(delayedLocations.removeLong(), computeOutcome(delayedPosition));
+            history.setOutcomeAt(delayedPosition, computeOutcome(delayedPosition));
         }
     }
 
@@ -117,9 +123,6 @@ public final class HistoryBenchmark {
         long count = 0;
         while (scanner.next()) {
             var record = scanner.record;
-            if (record.isMark()) {
-                continue;
-            }
             if (record.position != count + 1
                     || record.outcome != computeOutcome(record.position)
                     || Bytes.getLong(record.bytes, record.payloadOffset) != record.position) {

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
-import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ChecksummedBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -15,13 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** Changes to the data directory of a stopped node. */
 final class FileDamage {
-    /** A history record's checksum covers its bytes from this offset on. */
-    private static final int CHECKSUMMED_OFFSET = 8;
-
     private FileDamage() {}
 
     static void deleteTree(Path root) throws IOException {
@@ -53,38 +48,30 @@ final class FileDamage {
         });
     }
 
-    /** Returns whether a history segment has a record with openingBalance, and a mark after it. */
-    static boolean hasOpening(Path segment, long openingBalance) {
+    /** Returns whether a history journal has a valid frame with openingBalance. */
+    static boolean hasOpening(Path journal, long openingBalance) {
         try {
-            byte[] bytes = Files.exists(segment) ? Files.readAllBytes(segment) : new byte[0];
-            int valueOffset = findValue(bytes, openingBalance);
-            if (valueOffset < 0) {
-                return false;
-            }
-            HistoryRecord record = new HistoryRecord();
-            for (int offset = findRecordStart(bytes, valueOffset); !record.isMark(); ) {
-                offset = record.parse(bytes, offset);
-            }
-            return true;
-        } catch (CorruptDataException e) {
-            return false;
+            byte[] bytes = Files.exists(journal) ? Files.readAllBytes(journal) : new byte[0];
+            return findValue(Arrays.copyOf(bytes, countValidBytes(bytes)), openingBalance) >= 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Changes openingBalance in a history segment and repairs the checksum, so that no local check can notice. */
-    static void alterOpening(Path segment, long openingBalance) throws IOException {
-        byte[] bytes = Files.readAllBytes(segment);
-        int valueOffset = findValue(bytes, openingBalance);
-        int start = findRecordStart(bytes, valueOffset);
-        int end = new HistoryRecord().parse(bytes, start);
-        bytes[valueOffset] ^= 2;
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, start + CHECKSUMMED_OFFSET, end - start - CHECKSUMMED_OFFSET);
-        Bytes.putInt(bytes, start, (int) checksum.getValue());
-        assertThat(new HistoryRecord().parse(bytes, start)).isEqualTo(end);
-        Files.write(segment, bytes);
+    /** Changes openingBalance in a history journal and repairs the checksums, so that no local check can notice. */
+    static void alterOpening(Path journal, long openingBalance) throws IOException {
+        byte[] bytes = Files.readAllBytes(journal);
+        int validBytes = countValidBytes(bytes);
+        assertThat(findValue(bytes, openingBalance)).isNotNegative();
+        for (int offset = findValue(bytes, openingBalance); offset >= 0; offset = findValue(bytes, openingBalance)) {
+            bytes[offset] ^= 2;
+        }
+        var altered = new ByteWriter();
+        for (int offset = 0; offset < validBytes; offset = altered.getLength()) {
+            altered.writeBytes(bytes, offset, ChecksummedBlock.HEADER_BYTES + Bytes.getInt(bytes, offset));
+            ChecksummedBlock.seal(altered, offset, offset);
+        }
+        Files.write(journal, altered.toByteArray());
     }
 
     private static int findValue(byte[] bytes, long value) {
@@ -92,17 +79,18 @@ final class FileDamage {
         return new String(bytes, StandardCharsets.ISO_8859_1).indexOf(new String(encoded, StandardCharsets.ISO_8859_1));
     }
 
-    private static int findRecordStart(byte[] bytes, int innerOffset) {
-        for (int offset = innerOffset; ; offset--) {
-            try {
-                new HistoryRecord().parse(bytes, offset);
-                return offset;
-            } catch (CorruptDataException e) {
-                if (offset == 0) {
-                    throw e;
-                }
+    /** Returns the size of the leading complete checksummed blocks. */
+    private static int countValidBytes(byte[] bytes) {
+        int offset = 0;
+        while (bytes.length - offset >= ChecksummedBlock.HEADER_BYTES) {
+            int blockBytes = ChecksummedBlock.HEADER_BYTES + Bytes.getInt(bytes, offset);
+            if (blockBytes > bytes.length - offset) {
+                break;
             }
+            ChecksummedBlock.verify(bytes, offset, blockBytes, "journal", offset);
+            offset += blockBytes;
         }
+        return offset;
     }
 
     private static void rewriteFiles(Path root, UnaryOperator<byte[]> change) throws IOException {

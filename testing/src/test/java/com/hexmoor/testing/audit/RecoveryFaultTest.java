@@ -137,13 +137,13 @@ class RecoveryFaultTest {
     void aDivergedReplicaRebuilds() throws IOException {
         long openingBalance = 0x1234_5678_9ABC_DEF0L;
         Path replica = cluster.getDataDirectory("ledger-0-1").resolve("ledgers/USD");
-        Path segment = replica.resolve("history-1/000000000000.segment");
+        Path journal = replica.resolve("history-1/journal");
         try (HexmoorClient client = cluster.connectClient()) {
             cluster.commitOperation(client, new AccountOpening("USD", 1, openingBalance, 0));
         }
-        cluster.waitUntil("the opening is in the history", () -> FileDamage.hasOpening(segment, openingBalance));
+        cluster.waitUntil("the opening is in the history", () -> FileDamage.hasOpening(journal, openingBalance));
         cluster.killNodes(List.of("ledger-0-1"));
-        FileDamage.alterOpening(segment, openingBalance);
+        FileDamage.alterOpening(journal, openingBalance);
         if (Files.exists(replica.resolve("checkpoints-1"))) {
             FileDamage.deleteTree(replica.resolve("checkpoints-1"));
         }

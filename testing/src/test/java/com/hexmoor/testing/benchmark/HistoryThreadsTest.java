@@ -42,5 +42,6 @@ class HistoryThreadsTest {
         assertThat(wrongCount).isZero();
         benchmark.reopenHistory();
         assertThat(benchmark.countCorrectRecords()).isEqualTo(RECORD_COUNT);
+        benchmark.closeHistory();
     }
 }

@@ -42,7 +42,7 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
     private final ByteReader reader = new ByteReader();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
-    /** Locations above outcomes that {@link #storeOutcomes} has yet to store in the history. */
+    /** Positions above outcomes that {@link #storeOutcomes} has yet to store in the history. */
     private long[] unstoredOutcomes = new long[256];
 
     private int unstoredCount;
@@ -157,7 +157,7 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
     public void storeOutcomes() {
         for (int item = 0; item < unstoredCount; item++) {
             long packed = unstoredOutcomes[item];
-            history.setOutcome(packed >>> OUTCOME_BITS, (int) packed & ((1 << OUTCOME_BITS) - 1));
+            history.setOutcomeAt(packed >>> OUTCOME_BITS, (int) packed & ((1 << OUTCOME_BITS) - 1));
         }
         unstoredCount = 0;
     }
@@ -182,7 +182,7 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
 
     @Override
     public void onDecided(Decision decision, int outcome) {
-        history.setOutcome(decision.location, outcome);
+        history.setOutcomeAt(decision.position, outcome);
         publishOutcome(decision.position, outcome, decision.originalPosition, decision.originalTimeMillis);
         if (decision.originalPosition == 0) {
             for (Decision duplicate = decision.nextDuplicate; duplicate != null; duplicate = duplicate.nextDuplicate) {
@@ -252,7 +252,7 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
     private void addPassedOperation(Plan plan, int operation) {
         graph.addPassedOperation(
                 plan.getPosition(operation),
-                plan.getLocation(operation),
+                plan.getPosition(operation),
                 repairNanos,
                 plan.getShape(operation),
                 plan.getIdRank(operation),
@@ -333,14 +333,14 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
             finish(plan, operation, plan.isOpen(operation) ? Outcome.ACCOUNT_EXISTS : Outcome.ID_CONFLICT);
             return;
         }
+        history.read(plan.originalPositions[operation], record);
         if (!plan.input.inHistory) {
-            history.setAuxiliary(plan.getLocation(operation), plan.originalLocations[operation]);
+            history.setOriginalAt(plan.getPosition(operation), record.position, record.timeMillis);
         }
-        history.read(plan.originalLocations[operation], record);
         int knownOutcome = plan.getKnownOutcome(operation);
         if (Outcome.isDuplicate(knownOutcome) && knownOutcome == Outcome.markDuplicate(record.outcome)) {
             if (!plan.input.inHistory) {
-                history.setOutcome(plan.getLocation(operation), knownOutcome);
+                history.setOutcome(plan.getHistorySlot(operation), knownOutcome);
             }
             publishOutcome(plan.getPosition(operation), knownOutcome, record.position, record.timeMillis);
             return;
@@ -357,8 +357,10 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
     }
 
     private void finish(Plan plan, int operation, int outcome) {
-        if (!plan.input.inHistory || plan.getKnownOutcome(operation) == Outcome.UNDECIDED) {
-            history.setOutcome(plan.getLocation(operation), outcome);
+        if (!plan.input.inHistory) {
+            history.setOutcome(plan.getHistorySlot(operation), outcome);
+        } else if (plan.getKnownOutcome(operation) == Outcome.UNDECIDED) {
+            history.setOutcomeAt(plan.getPosition(operation), outcome);
         }
         publishOutcome(plan.getPosition(operation), outcome, 0, 0);
     }
@@ -380,7 +382,7 @@ public final class Decider implements DependencyGraph.Listener, ResultStream.Han
 
     private Decision createDecision(Plan plan, int operation) {
         Decision decision = graph.createDecision(plan.getPosition(operation));
-        decision.location = plan.getLocation(operation);
+        decision.location = plan.getPosition(operation);
         decision.repairNanos = repairNanos;
         return decision;
     }

@@ -35,8 +35,8 @@ public final class IdChecker extends Padded {
         }
 
         @Override
-        public boolean test(long location) {
-            return matchesClaimed(input, inputIndex, location);
+        public boolean test(long position) {
+            return matchesClaimed(input, inputIndex, position);
         }
     }
 
@@ -62,9 +62,9 @@ public final class IdChecker extends Padded {
         }
     }
 
-    /** Returns the location of the record that claimed the key, or -1. */
+    /** Returns the position of the record that claimed the key, or -1. */
     public long findLocation(long hash, long space, long high, long low) {
-        return index.find(hash, location -> hasKey(location, space, high, low));
+        return index.find(hash, position -> hasKey(position, space, high, low));
     }
 
     private void prefetchIds(Plan[] plans) {
@@ -83,20 +83,20 @@ public final class IdChecker extends Padded {
 
     private void claimId(Plan plan, int operation, Claim claim, long idHash) {
         claim.inputIndex = plan.firstIndex + operation;
-        long originalLocation = index.findOrInsert(idHash, plan.getLocation(operation), claim);
-        if (originalLocation >= 0) {
-            plan.originalLocations[operation] = originalLocation;
+        long originalPosition = index.findOrInsert(idHash, plan.getPosition(operation), claim);
+        if (originalPosition >= 0) {
+            plan.originalPositions[operation] = originalPosition;
             plan.hasSameContent[operation] = sameContent;
             plan.isRepeat[operation] = true;
             plan.routes[operation] = Plan.GENERAL;
         }
     }
 
-    private boolean matchesClaimed(PlanInput input, int claimedIndex, long location) {
+    private boolean matchesClaimed(PlanInput input, int claimedIndex, long position) {
         int offset = input.payloadOffsets[claimedIndex];
         int length = input.payloadLengths[claimedIndex];
         long space = decodeKeySpace(input.bytes, offset, length);
-        if (!hasKey(location, space, decoded.idHigh, IdKeys.getLow(decoded))) {
+        if (!hasKey(position, space, decoded.idHigh, IdKeys.getLow(decoded))) {
             return false;
         }
         sameContent = Arrays.equals(
@@ -115,8 +115,8 @@ public final class IdChecker extends Padded {
         return reader.getOffset();
     }
 
-    private boolean hasKey(long location, long space, long high, long low) {
-        history.read(location, record);
+    private boolean hasKey(long position, long space, long high, long low) {
+        history.read(position, record);
         return decodeKeySpace(record.bytes, record.payloadOffset, record.payloadLength) == space
                 && decoded.idHigh == high
                 && IdKeys.getLow(decoded) == low;

@@ -57,8 +57,8 @@ public final class Plan extends Padded {
     /** Whether the operation's id was already claimed; the worker that finds this also changes the route. */
     boolean[] isRepeat = {};
 
-    // For a repeat: the location of the record that claimed the id, and whether their contents are equal.
-    long[] originalLocations = {};
+    // For a repeat: the position of the record that claimed the id, and whether their contents are equal.
+    long[] originalPositions = {};
     boolean[] hasSameContent = {};
 
     /** For the REMOTE route. */
@@ -87,8 +87,8 @@ public final class Plan extends Padded {
         return input.positions[firstIndex + operation];
     }
 
-    long getLocation(int operation) {
-        return input.locations[firstIndex + operation];
+    long getHistorySlot(int operation) {
+        return input.historySlots[firstIndex + operation];
     }
 
     int getKnownOutcome(int operation) {
@@ -152,7 +152,7 @@ public final class Plan extends Padded {
         int limit = idRegions.getLimit(idShard);
         return CacheLines.load(idHashes, start, limit)
                 + CacheLines.load(idOperations, start, limit)
-                + CacheLines.load(input.locations, firstIndex, firstIndex + operationCount);
+                + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
     }
 
     /** Loads what applying the checks reads of their operations. The caller must consume the result. */
@@ -165,7 +165,7 @@ public final class Plan extends Padded {
     long loadRemoteOperations() {
         long sum = CacheLines.load(routes, 0, operationCount)
                 + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount)
-                + CacheLines.load(input.locations, firstIndex, firstIndex + operationCount)
+                + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount)
                 + CacheLines.load(packedParticipants, 0, operationCount)
                 + CacheLines.load(descriptors, 0, operationCount)
                 + CacheLines.load(checkStarts, 0, operationCount)
@@ -190,13 +190,7 @@ public final class Plan extends Padded {
 
     void writeRecords(History history) {
         for (int index = firstIndex; index < firstIndex + operationCount; index++) {
-            history.write(
-                    input.locations[index],
-                    input.positions[index],
-                    input.timesMillis[index],
-                    input.bytes,
-                    input.payloadOffsets[index],
-                    input.payloadLengths[index]);
+            history.write(input.historySlots[index], input.bytes, input.payloadOffsets[index]);
         }
     }
 
@@ -207,7 +201,7 @@ public final class Plan extends Padded {
         int capacity = idRegions.getRegionCapacity();
         routes = new byte[capacity];
         isRepeat = new boolean[capacity];
-        originalLocations = new long[capacity];
+        originalPositions = new long[capacity];
         hasSameContent = new boolean[capacity];
         packedParticipants = new long[capacity];
         descriptors = new int[capacity];

@@ -17,7 +17,7 @@ public final class PlanInput extends Padded {
     public int count;
     public long[] positions = new long[0];
     long[] timesMillis = new long[0];
-    long[] locations = new long[0];
+    long[] historySlots = new long[0];
     int[] knownOutcomes = new int[0];
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
@@ -26,7 +26,7 @@ public final class PlanInput extends Padded {
     public void acquireLines() {
         Arrays.fill(positions, 0, sharedCount, 0);
         Arrays.fill(timesMillis, 0, sharedCount, 0);
-        Arrays.fill(locations, 0, sharedCount, 0);
+        Arrays.fill(historySlots, 0, sharedCount, 0);
         Arrays.fill(knownOutcomes, 0, sharedCount, 0);
         Arrays.fill(payloadOffsets, 0, sharedCount, 0);
         Arrays.fill(payloadLengths, 0, sharedCount, 0);
@@ -39,20 +39,21 @@ public final class PlanInput extends Padded {
                 ? 0
                 : CacheLines.load(positions, start, limit)
                         + CacheLines.load(timesMillis, start, limit)
-                        + CacheLines.load(locations, start, limit)
+                        + CacheLines.load(historySlots, start, limit)
                         + CacheLines.load(knownOutcomes, start, limit)
                         + CacheLines.load(payloadOffsets, start, limit)
                         + CacheLines.load(payloadLengths, start, limit)
                         + CacheLines.load(bytes, payloadOffsets[start], payloadOffsets[limit - 1]);
     }
 
-    public void addOperation(long position, long timeMillis, long location, int knownOutcome, int offset, int length) {
+    public void addOperation(
+            long position, long timeMillis, long historySlot, int knownOutcome, int offset, int length) {
         if (count == positions.length) {
             growArrays(Math.max(8, 2 * count));
         }
         positions[count] = position;
         timesMillis[count] = timeMillis;
-        locations[count] = location;
+        historySlots[count] = historySlot;
         knownOutcomes[count] = knownOutcome;
         payloadOffsets[count] = offset;
         payloadLengths[count++] = length;
@@ -61,7 +62,7 @@ public final class PlanInput extends Padded {
     private void growArrays(int capacity) {
         positions = Arrays.copyOf(positions, capacity);
         timesMillis = Arrays.copyOf(timesMillis, capacity);
-        locations = Arrays.copyOf(locations, capacity);
+        historySlots = Arrays.copyOf(historySlots, capacity);
         knownOutcomes = Arrays.copyOf(knownOutcomes, capacity);
         payloadOffsets = Arrays.copyOf(payloadOffsets, capacity);
         payloadLengths = Arrays.copyOf(payloadLengths, capacity);

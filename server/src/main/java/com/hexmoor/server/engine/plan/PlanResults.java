@@ -57,7 +57,7 @@ final class PlanResults extends Padded {
             byte route = plan.routes[operation];
             if (route == Plan.DIRECT) {
                 if (!plan.input.inHistory) {
-                    history.setOutcome(plan.getLocation(operation), Outcome.COMMITTED);
+                    history.setOutcome(plan.getHistorySlot(operation), Outcome.COMMITTED);
                 }
                 hash += OutcomeHash.hashOutcome(position, Outcome.COMMITTED);
                 out.addOutcome(position, Outcome.COMMITTED, 0, 0);

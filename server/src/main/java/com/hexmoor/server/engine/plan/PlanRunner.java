@@ -98,7 +98,7 @@ public final class PlanRunner {
             long slot = checks.getKind(check) == PlanChecks.OPEN ? -1 : shard.table.find(checks.accounts[check]);
             checks.slots[check] = slot;
             if (checks.getKind(check) == PlanChecks.UPDATE && slot >= 0 && !input.inHistory) {
-                history.setAuxiliary(plan.getLocation(operation), shard.getPackedTerms(slot));
+                history.setPreviousTermsAt(plan.getPosition(operation), shard.getPackedTerms(slot));
             }
         }
     }

@@ -56,7 +56,12 @@ public final class SliceParser {
                 int length = Math.clamp(readShortVarint(in), -1, Integer.MAX_VALUE);
                 int offset = in.skip(length);
                 input.addOperation(
-                        lastPosition, timeMillis, history.reserve(length), Outcome.UNDECIDED, offset, length);
+                        lastPosition,
+                        timeMillis,
+                        history.reserve(lastPosition, timeMillis, length),
+                        Outcome.UNDECIDED,
+                        offset,
+                        length);
             } else {
                 break;
             }

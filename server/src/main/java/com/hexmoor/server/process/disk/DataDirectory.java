@@ -26,8 +26,9 @@ import java.util.stream.Stream;
  * to file contents cannot change them.
  */
 public final class DataDirectory implements Disk, AutoCloseable {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
+    private static final int MIGRATED_VERSION = 1;
     private static final Pattern MARKER = Pattern.compile("hexmoor\\.v([0-9]{1,9})\\.([^.]+)\\.([^.]+)\\.lock");
 
     /** A killed predecessor holds the lock until the kernel has freed its memory. */
@@ -51,8 +52,17 @@ public final class DataDirectory implements Disk, AutoCloseable {
         createDirectories(this.root);
         checkOwner(clusterId, nodeId);
         Path markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
-        marker = FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        Path migratedMarker =
+                this.root.resolve("hexmoor.v" + MIGRATED_VERSION + "." + clusterId + "." + nodeId + ".lock");
+        boolean isMigrated = Files.exists(migratedMarker);
+        marker = isMigrated
+                ? FileChannel.open(migratedMarker, StandardOpenOption.WRITE)
+                : FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         acquireLock();
+        if (isMigrated) {
+            // The lock follows the file. From here on, the earlier release refuses the directory.
+            Files.move(migratedMarker, markerFile, StandardCopyOption.ATOMIC_MOVE);
+        }
         forceDirectory(this.root);
         store = Files.getFileStore(this.root);
     }
@@ -130,7 +140,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
             throw refuse("has files such as " + names.getFirst() + " but no Hexmoor marker; use an empty directory");
         }
         for (Matcher found : markers) {
-            if (Integer.parseInt(found.group(1)) != FORMAT_VERSION) {
+            int version = Integer.parseInt(found.group(1));
+            if (version != FORMAT_VERSION && version != MIGRATED_VERSION) {
                 throw refuse(
                         "has format version " + found.group(1) + " but this release reads version " + FORMAT_VERSION);
             }

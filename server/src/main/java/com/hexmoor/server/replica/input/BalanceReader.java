@@ -25,7 +25,7 @@ public final class BalanceReader {
     private static final int MAX_EARLY_REQUESTS = 1024;
     private static final int MAX_CORRECTIONS = 2;
 
-    /** About 512 KiB of history. */
+    /** About 256 KiB of history. */
     private static final int MAX_CORRECTION_RECORDS = 8192;
 
     /** The reads of one message; their answers go to out. */
@@ -119,7 +119,7 @@ public final class BalanceReader {
             correctionCount++;
             var accounts = new LongHashSet();
             balances.forEach(read -> accounts.add(read.account));
-            history.flush(() -> history.scan(
+            history.scan(
                     correctionQueue,
                     scanner -> Optional.ofNullable(UndoLog.readForAccounts(
                             scanner,
@@ -131,7 +131,11 @@ public final class BalanceReader {
                     undoLog -> {
                         correctionCount--;
                         undoLog.ifPresentOrElse(log -> answerReads(balances, log), () -> refuseReads(balances));
-                    }));
+                    },
+                    _ -> {
+                        correctionCount--;
+                        refuseReads(balances);
+                    });
         }
 
         private void answerReads(List<Balance> balances, UndoLog undoLog) {

@@ -1,7 +1,6 @@
 package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayDeque;
@@ -84,7 +83,7 @@ public final class Inbox {
     /** Returns the cursor of the mark that ends records. */
     public static LogCursor findEndCursor(ByteReader records) {
         var mark = new HistoryRecord();
-        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - History.getRecordBytes(0));
+        mark.parse(records.getArray(), records.getOffset() + records.getRemaining() - HistoryRecord.MARK_BYTES);
         return mark.getCursor();
     }
 

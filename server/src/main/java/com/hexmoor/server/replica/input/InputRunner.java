@@ -4,9 +4,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.Version1History;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.ArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Moves a replica's input through its engine: first its own history, and then its inbox, as far as memory allows. */
 public final class InputRunner {
@@ -23,8 +26,10 @@ public final class InputRunner {
     private final int maxUndecidedCount;
     private final int maxUnsettledPerAccount;
     private final long maxUnwrittenBytes;
-    /** The part of the history that remains to be replayed starts here; -1 afterwards. */
-    private long replayLocation;
+    private boolean isReplayingOwnHistory = true;
+
+    /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
+    private @Nullable Version1History migratedHistory;
 
     /**
      * @param memoryBytes the replica's share of the heap
@@ -37,14 +42,14 @@ public final class InputRunner {
             Inbox inbox,
             History history,
             IdIndex idIndex,
-            long replayLocation,
+            @Nullable Version1History migratedHistory,
             long memoryBytes,
             long repairDelayNanos) {
         this.engine = engine;
         this.inbox = inbox;
         this.history = history;
         this.idIndex = idIndex;
-        this.replayLocation = replayLocation;
+        this.migratedHistory = migratedHistory;
         this.repairDelayNanos = repairDelayNanos;
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 250_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
@@ -52,9 +57,14 @@ public final class InputRunner {
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
     }
 
-    /** Returns whether the replica is still replaying its own history, and so takes no other input. */
+    /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
     public boolean isReplaying() {
-        return replayLocation >= 0;
+        return isReplayingOwnHistory || migratedHistory != null;
+    }
+
+    /** Returns whether the history ends at the engine's cursor, as syncs and checkpoints require. */
+    public boolean isAtHistoryEnd() {
+        return !isReplayingOwnHistory;
     }
 
     /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
@@ -100,10 +110,15 @@ public final class InputRunner {
     }
 
     private int replayHistory() {
-        byte[] records = history.readForReplay(replayLocation, TURN_BYTES);
-
-        engine.executeRecords(records, 0, records.length, replayLocation, 0);
-        replayLocation = records.length == 0 ? -1 : replayLocation + records.length;
+        long position = engine.getCursor().position();
+        byte[] records = isReplayingOwnHistory
+                ? history.readForReplay(position, TURN_BYTES)
+                : Objects.requireNonNull(migratedHistory).readRecords(position, TURN_BYTES);
+        engine.executeRecords(records, 0, records.length, isReplayingOwnHistory, 0);
+        if (records.length == 0) {
+            migratedHistory = isReplayingOwnHistory ? migratedHistory : null;
+            isReplayingOwnHistory = false;
+        }
         inbox.setCursor(engine.getCursor());
         return records.length;
     }
@@ -118,7 +133,7 @@ public final class InputRunner {
                 return slice.getByteCount() + results.getRemaining();
             }
             case Inbox.HistoryItem records -> {
-                engine.executeRecords(records.bytes(), records.offset(), records.getByteCount(), -1, nowNanos);
+                engine.executeRecords(records.bytes(), records.offset(), records.getByteCount(), false, nowNanos);
             }
             case Inbox.ResultsItem results -> engine.applyResults(results.results());
             case Inbox.BalancesItem reads -> balances.read(reads.request());

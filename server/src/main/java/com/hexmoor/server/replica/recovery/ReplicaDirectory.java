@@ -1,7 +1,9 @@
 package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.storage.history.Version1History;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the directories of a replica. A rebuild starts a new generation and keeps the oldest earlier history until the
@@ -28,6 +30,16 @@ public final class ReplicaDirectory {
             generation = generations.getLast();
             hasEarlierGeneration = generations.size() > 1;
         }
+        if (Version1History.isPresent(disk, getHistoryDirectory())) {
+            addGeneration();
+            hasEarlierGeneration = true;
+        }
+    }
+
+    /** Returns the history that this generation migrates, if any. A rebuild does not use it again, as it may be the cause. */
+    public @Nullable Version1History openMigratedHistory() {
+        String previous = getDirectory(HISTORY, generation - 1);
+        return Version1History.isPresent(disk, previous) ? new Version1History(disk, previous) : null;
     }
 
     public String getHistoryDirectory() {
@@ -44,9 +56,7 @@ public final class ReplicaDirectory {
 
     public void startGeneration() {
         List<Integer> earlier = listGenerations();
-        generation++;
-        disk.open(root + "/" + MARKER_PREFIX + generation).close();
-        disk.syncDirectory(root);
+        addGeneration();
         hasEarlierGeneration = !earlier.isEmpty();
         earlier.stream().skip(1).forEach(this::deleteGeneration);
     }
@@ -62,6 +72,12 @@ public final class ReplicaDirectory {
         return () -> listGenerations().stream()
                 .filter(earlier -> earlier < keptGeneration)
                 .forEach(this::deleteGeneration);
+    }
+
+    private void addGeneration() {
+        generation++;
+        disk.open(root + "/" + MARKER_PREFIX + generation).close();
+        disk.syncDirectory(root);
     }
 
     private void deleteGeneration(int deleted) {

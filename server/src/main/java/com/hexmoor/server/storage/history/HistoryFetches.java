@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +11,20 @@ import java.util.List;
 final class HistoryFetches {
     private HistoryFetches() {}
 
+    /** Appends the records and marks after afterPosition, through the first mark that brings out to maxBytes. */
     static ByteWriter copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes, ByteWriter out) {
-        for (boolean found = scanner.advanceToPosition(afterPosition + 1); found; found = scanner.next()) {
-            scanner.record.copyTo(out);
-            if (scanner.record.isMark() && out.getLength() >= maxBytes) {
-                break;
-            }
+        if (afterPosition >= scanner.getEndPosition()) {
+            return out;
         }
+        boolean hasRecord = scanner.seekPosition(afterPosition + 1);
+        LogCursor mark;
+        do {
+            mark = hasRecord ? scanner.findMark(scanner.record.position) : scanner.getEndMark();
+            for (; hasRecord && scanner.record.position <= mark.position(); hasRecord = scanner.next()) {
+                scanner.record.encode(out);
+            }
+            HistoryRecord.encodeMark(mark, out);
+        } while (mark.position() < scanner.getEndPosition() && out.getLength() < maxBytes);
         return out;
     }
 
@@ -37,18 +45,16 @@ final class HistoryFetches {
         var found = new ArrayList<FoundOutcome>();
         HistoryRecord record = scanner.record;
         for (long position : ascendingPositions) {
-            if (!scanner.advanceToPosition(position)) {
+            if (!scanner.seekPosition(position)) {
                 break;
             }
-            if (record.position != position || record.isMark() || record.outcome == Outcome.UNDECIDED) {
-                continue;
-            }
-            if (Outcome.isDuplicate(record.outcome)) {
-                HistoryRecord original = scanner.readOriginal();
+            if (record.position == position && record.outcome != Outcome.UNDECIDED) {
                 found.add(new FoundOutcome(
-                        position, record.timeMillis, record.outcome, original.position, original.timeMillis));
-            } else {
-                found.add(new FoundOutcome(position, record.timeMillis, record.outcome, 0, 0));
+                        position,
+                        record.timeMillis,
+                        record.outcome,
+                        record.originalPosition,
+                        record.originalTimeMillis));
             }
         }
         return found;

@@ -6,57 +6,61 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.wire.LogCursor;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable view of one history record, and the record format.
+ * A reusable view of one history record, and the format in which records are replayed and sent to a sibling.
  *
  * <pre>
- *  0 int    CRC32C of the bytes from offset 8 on
- *  4 int    outcome in the low half and its complement in the high half; any other value means UNDECIDED
- *  8 short  record length; bit 15 is set in a mark
- * 10 96-bit position (52 bits) and time in milliseconds (44 bits)
- * 22 long   auxiliary value; in a mark, the cursor's checksum
- * 30        payload: varint principal, operation; empty in a mark
+ *  0 short  record length; bit 15 is set in a mark
+ *  2 short  outcome
+ *  4 96-bit position (52 bits) and time in milliseconds (44 bits)
+ * 16        payload: varint principal, operation; in a mark, the cursor's checksum
  * </pre>
- *
- * The outcome is outside the CRC so that it can be written later. A torn write of it reads as UNDECIDED.
  */
 public final class HistoryRecord {
-    static final int HEADER_BYTES = 30;
-    static final int MAX_BYTES = HEADER_BYTES + 10 + OperationCodec.MAX_ENCODED_BYTES;
-    static final int OUTCOME_END = 8;
+    private static final int HEADER_BYTES = 16;
 
-    private static final int OUTCOME_OFFSET = 4;
-    private static final int LENGTH_OFFSET = 8;
-    private static final int POSITION_OFFSET = 10;
-    private static final int TIME_OFFSET = 18;
-    private static final int AUXILIARY_OFFSET = 22;
+    public static final int MARK_BYTES = HEADER_BYTES + Long.BYTES;
+
+    static final int MAX_PAYLOAD_BYTES = 10 + OperationCodec.MAX_ENCODED_BYTES;
+
+    private static final int OUTCOME_OFFSET = 2;
+    private static final int POSITION_OFFSET = 4;
+    private static final int TIME_OFFSET = 12;
     private static final int MARK_FLAG = 0x8000;
     private static final int POSITION_BITS = 52;
-    private static final int TIME_BITS = 44;
     private static final int TIME_LOW_BITS = Long.SIZE - POSITION_BITS;
-    private static final byte[] NO_BYTES = new byte[0];
 
     public long position;
     public long timeMillis;
     public int outcome;
-    public long auxiliary;
-    public byte[] bytes = NO_BYTES;
+
+    /** For a committed account update, the overdraft limit that it replaced, with the frozen flag in the sign bit. */
+    public long previousTerms;
+
+    /** The position of the operation that first used this record's id, or 0. */
+    public long originalPosition;
+
+    public long originalTimeMillis;
+    public byte[] bytes = {};
     public int payloadOffset;
     public int payloadLength;
 
-    private final CRC32C crc = new CRC32C();
-    private byte[] buffer = NO_BYTES;
-    private boolean mark;
+    /** The buffer of {@link History#read}, which is kept here because each calling thread has its own record. */
+    @Nullable
+    BlockReader blockReader;
 
+    private boolean isMark;
+
+    /** Returns whether {@link #parse} has loaded a mark. Stored records are never marks. */
     public boolean isMark() {
-        return mark;
+        return isMark;
     }
 
     /** Returns the cursor of a mark. */
     public LogCursor getCursor() {
-        return new LogCursor(position, auxiliary);
+        return new LogCursor(position, Bytes.getLong(bytes, payloadOffset));
     }
 
     /** Returns the size of the records at offset through the first mark that makes it at least minBytes. */
@@ -64,102 +68,65 @@ public final class HistoryRecord {
         int end = offset;
         boolean atMark = false;
         while (!atMark || end - offset < minBytes) {
-            atMark = (Bytes.getUnsignedShort(source, end + LENGTH_OFFSET) & MARK_FLAG) != 0;
-            end += Math.max(HEADER_BYTES, getLength(source, end));
+            int lengthWord = Bytes.getUnsignedShort(source, end);
+            atMark = (lengthWord & MARK_FLAG) != 0;
+            end += Math.max(HEADER_BYTES, lengthWord & ~MARK_FLAG);
         }
         return end - offset;
     }
 
-    /** Verifies and loads the record at offset, and returns the offset of the next one. */
+    /**
+     * Loads the record at offset, and returns the offset of the next one. The format omits the previous terms and the
+     * original, because execution derives them.
+     */
     public int parse(byte[] source, int offset) {
-        return parse(source, offset, source.length);
-    }
-
-    int parse(byte[] source, int offset, int limit) {
-        int length = limit - offset < HEADER_BYTES ? 0 : getLength(source, offset);
-        if (length < HEADER_BYTES || length > Math.min(MAX_BYTES, limit - offset)) {
+        int availableBytes = source.length - offset;
+        int lengthWord = availableBytes < HEADER_BYTES ? 0 : Bytes.getUnsignedShort(source, offset);
+        int length = lengthWord & ~MARK_FLAG;
+        isMark = length != lengthWord;
+        if (length < (isMark ? MARK_BYTES : HEADER_BYTES)
+                || length > Math.min(HEADER_BYTES + MAX_PAYLOAD_BYTES, availableBytes)) {
             throw new CorruptDataException(
-                    "history record has length=" + length + " with availableBytes=" + (limit - offset));
+                    "history record has length=" + length + " with availableBytes=" + availableBytes);
         }
-        if (computeChecksum(source, offset, length) != Bytes.getInt(source, offset)) {
-            throw new CorruptDataException("history record of length=" + length + " fails its checksum");
-        }
-        return load(source, offset);
-    }
-
-    /** Loads the record at offset without verifying it, and returns the offset of the next one. */
-    int load(byte[] source, int offset) {
-        int lengthWord = Bytes.getUnsignedShort(source, offset + LENGTH_OFFSET);
-        long positionWord = Bytes.getLong(source, offset + POSITION_OFFSET);
-        int outcomeWord = Bytes.getInt(source, offset + OUTCOME_OFFSET);
-        mark = (lengthWord & MARK_FLAG) != 0;
-        position = positionWord & ((1L << POSITION_BITS) - 1);
-        timeMillis = positionWord >>> POSITION_BITS
-                | Integer.toUnsignedLong(Bytes.getInt(source, offset + TIME_OFFSET)) << TIME_LOW_BITS;
-        outcome = outcomeWord >>> 16 == (~outcomeWord & 0xFFFF) ? outcomeWord & 0xFFFF : Outcome.UNDECIDED;
-        auxiliary = Bytes.getLong(source, offset + AUXILIARY_OFFSET);
+        loadPositionAndTime(source, offset + POSITION_OFFSET);
+        outcome = Bytes.getUnsignedShort(source, offset + OUTCOME_OFFSET);
         bytes = source;
         payloadOffset = offset + HEADER_BYTES;
-        payloadLength = (lengthWord & ~MARK_FLAG) - HEADER_BYTES;
-        return payloadOffset + payloadLength;
+        payloadLength = length - HEADER_BYTES;
+        return offset + length;
     }
 
-    /** Loads the record at offset, stores its checksum, and returns the offset of the next one. */
-    int seal(byte[] target, int offset) {
-        int nextOffset = load(target, offset);
-        if (payloadLength < 0) {
-            throw new IllegalStateException("history record at offset=" + offset + " was reserved but not written");
-        }
-        Bytes.putInt(target, offset, computeChecksum(target, offset, nextOffset - offset));
-        return nextOffset;
+    void loadPositionAndTime(byte[] source, int offset) {
+        long positionWord = Bytes.getLong(source, offset);
+        position = positionWord & ((1L << POSITION_BITS) - 1);
+        timeMillis = positionWord >>> POSITION_BITS
+                | Integer.toUnsignedLong(Bytes.getInt(source, offset + Long.BYTES)) << TIME_LOW_BITS;
     }
 
-    /** Appends the encoded record to out. */
-    void copyTo(ByteWriter out) {
-        out.writeBytes(bytes, payloadOffset - HEADER_BYTES, HEADER_BYTES + payloadLength);
+    void loadDetails(RecordDetails details) {
+        isMark = false;
+        previousTerms = details.previousTerms();
+        originalPosition = details.originalPosition();
+        originalTimeMillis = details.originalTimeMillis();
     }
 
-    /** Returns this view's own array, which holds any one record. */
-    byte[] getBuffer() {
-        if (buffer.length == 0) {
-            buffer = new byte[MAX_BYTES];
-        }
-        return buffer;
+    void encode(ByteWriter out) {
+        encodeHeader(HEADER_BYTES + payloadLength, outcome, position, timeMillis, out);
+        out.writeBytes(bytes, payloadOffset, payloadLength);
     }
 
-    static int getLength(byte[] source, int offset) {
-        return Bytes.getUnsignedShort(source, offset + LENGTH_OFFSET) & ~MARK_FLAG;
+    public static void encodeMark(LogCursor cursor, ByteWriter out) {
+        encodeHeader(MARK_BYTES | MARK_FLAG, Outcome.UNDECIDED, cursor.position(), 0, out);
+        out.writeLong(cursor.checksum());
     }
 
-    static void putHeader(byte[] target, int offset, int payloadLength, long position, long timeMillis) {
-        if ((position >>> POSITION_BITS | timeMillis >>> TIME_BITS) != 0 || payloadLength > MAX_BYTES - HEADER_BYTES) {
-            throw new IllegalArgumentException("position=%d, timeMillis=%d or payloadLength=%d is out of range"
-                    .formatted(position, timeMillis, payloadLength));
-        }
-        Bytes.putLong(target, offset, 0);
-        Bytes.putShort(target, offset + LENGTH_OFFSET, HEADER_BYTES + payloadLength);
+    private static void encodeHeader(int lengthWord, int outcome, long position, long timeMillis, ByteWriter out) {
+        int offset = out.reserve(HEADER_BYTES);
+        byte[] target = out.getArray();
+        Bytes.putShort(target, offset, lengthWord);
+        Bytes.putShort(target, offset + OUTCOME_OFFSET, outcome);
         Bytes.putLong(target, offset + POSITION_OFFSET, position | timeMillis << POSITION_BITS);
         Bytes.putInt(target, offset + TIME_OFFSET, (int) (timeMillis >>> TIME_LOW_BITS));
-        putAuxiliary(target, offset, 0);
-    }
-
-    static void putMark(byte[] target, int offset, LogCursor cursor) {
-        putHeader(target, offset, 0, cursor.position(), 0);
-        Bytes.putShort(target, offset + LENGTH_OFFSET, HEADER_BYTES | MARK_FLAG);
-        putAuxiliary(target, offset, cursor.checksum());
-    }
-
-    static void putOutcome(byte[] target, int offset, int outcome) {
-        Bytes.putInt(target, offset + OUTCOME_OFFSET, outcome | ~outcome << 16);
-    }
-
-    static void putAuxiliary(byte[] target, int offset, long value) {
-        Bytes.putLong(target, offset + AUXILIARY_OFFSET, value);
-    }
-
-    private int computeChecksum(byte[] source, int offset, int length) {
-        crc.reset();
-        crc.update(source, offset + LENGTH_OFFSET, length - LENGTH_OFFSET);
-        return (int) crc.getValue();
     }
 }

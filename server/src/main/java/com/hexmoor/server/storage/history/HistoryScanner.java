@@ -1,173 +1,144 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.history.HistoryFiles.IndexEntry;
-import java.util.function.Predicate;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor, for one thread, over the records that a history had written to its files when the cursor was created. */
+/** A cursor, for one thread, over the records that preceded a history's last mark when the cursor was created. */
 public final class HistoryScanner {
-    private static final int MIN_READ_BYTES = 4096;
-    private static final int MAX_READ_BYTES = 128 << 10;
-    /** Reading this many records costs about as much as a search of the index. */
-    private static final int RECORDS_PER_SEARCH = 512;
-
-    private static final IndexEntry FIRST_ENTRY = new IndexEntry(0, 0, 0);
-
     /** The current record, whose bytes are valid until the cursor moves. */
     public final HistoryRecord record = new HistoryRecord();
 
-    private final HistoryFiles files;
-    private final long endLocation;
-    private byte[] buffer = new byte[0];
-    private long bufferLocation;
-    private int bufferLength;
-    private long location = -1;
-    private long nextLocation;
-    private @Nullable HistoryScanner originalScanner;
+    final SegmentStore store;
 
-    HistoryScanner(HistoryFiles files, long endLocation) {
-        this.files = files;
-        this.endLocation = endLocation;
+    private final LogCursor endMark;
+    private final long segmentBytes;
+    private final SegmentPrefix sealed;
+    private final long writtenPosition;
+    private final List<RecordBlock.Encoded> unwrittenBlocks;
+    private final LateOutcomes lateOutcomes;
+    private final BlockReader reader = new BlockReader();
+    private final RecordBlock block = reader.block;
+
+    /** The index of the current record in block, or -1 if there is none. */
+    private int index = -1;
+
+    private @Nullable MarkList marks;
+    private long marksNumber;
+
+    /** Must be called on the node thread. */
+    HistoryScanner(SegmentStore store, HistoryTail tail) {
+        this.store = store;
+        endMark = tail.getMark();
+        segmentBytes = tail.segmentBytes;
+        sealed = store.sealed;
+        writtenPosition = tail.getWritten().writtenPosition();
+        unwrittenBlocks = tail.blocks.encodeUnwrittenBlocks(endMark.position());
+        lateOutcomes = tail.lateOutcomes;
     }
 
-    /** Returns the location of the current record. */
-    public long getLocation() {
-        return location;
+    /** Returns the position through which the cursor sees every operation of the ledger. */
+    public long getEndPosition() {
+        return endMark.position();
     }
 
-    public long getNextLocation() {
-        return nextLocation;
-    }
-
-    /** Moves to the next record or mark, and returns false at the end. */
-    public boolean next() {
-        if (nextLocation >= endLocation) {
-            return false;
-        }
-        long offset = nextLocation - bufferLocation;
-        if (offset < 0
-                || offset + HistoryRecord.HEADER_BYTES > bufferLength
-                || offset + HistoryRecord.getLength(buffer, (int) offset) > bufferLength) {
-            fillBuffer(offset >= 0 && offset <= bufferLength + MIN_READ_BYTES);
-            offset = 0;
-        }
-        location = nextLocation;
-        nextLocation = bufferLocation + record.parse(buffer, (int) offset, bufferLength);
-        return true;
-    }
-
-    /** Makes {@link #next()} read the record that starts at recordLocation. */
-    public void seekRecord(long recordLocation) {
-        location = -1;
-        nextLocation = recordLocation;
-    }
-
-    /** Moves forward, unless already there, to the first record or mark at or after position; false if none. */
-    public boolean advanceToPosition(long position) {
-        if (location >= 0 && record.position >= position) {
-            return true;
-        }
-        int searchCountdown = location < 0 ? 0 : RECORDS_PER_SEARCH;
-        do {
-            if (searchCountdown-- == 0) {
-                nextLocation = Math.max(nextLocation, searchIndex(entry -> entry.position() < position));
-            }
-            if (!next()) {
-                return false;
-            }
-        } while (record.position < position);
-        return true;
-    }
-
-    /** Returns a location before which every record has a position below position. */
-    public long findLocationBeforePosition(long position) {
-        return searchIndex(entry -> entry.position() < position);
-    }
-
-    /** Returns a location before which every record has a time below timeMillis. */
-    public long findLocationBeforeTime(long timeMillis) {
-        return searchIndex(entry -> entry.timeMillis() < timeMillis);
-    }
-
-    /** Returns the record of which the current record is a duplicate; it is valid until the next call. */
-    public HistoryRecord readOriginal() {
-        if (originalScanner == null) {
-            originalScanner = new HistoryScanner(files, endLocation);
-        }
-        originalScanner.seekRecord(record.auxiliary);
-        if (!originalScanner.next() || originalScanner.record.position >= record.position) {
-            throw new CorruptDataException(
-                    "duplicate at position=" + record.position + " names originalLocation=" + record.auxiliary);
-        }
-        return originalScanner.record;
+    public long getSealedPosition() {
+        return sealed.lastPosition();
     }
 
     public long getSegmentBytes() {
-        return files.getSegmentBytes();
+        return segmentBytes;
     }
 
-    /** Returns the number of leading segments that are full, with the last record that starts in each. */
-    public long getFullSegmentCount() {
-        return Math.max(0, endLocation - HistoryRecord.MAX_BYTES) / getSegmentBytes();
-    }
-
-    /** Makes {@link #next()} read the first record that starts in segment. */
-    public void seekSegment(long segment) {
-        long startLocation = segment * getSegmentBytes();
-        seekRecord(findIndexEntry(startLocation).location());
-        boolean hasRecord = true;
-        while (hasRecord && nextLocation < startLocation) {
-            hasRecord = next();
+    /** Moves to the next record, or to the first if there is no current one; returns false at the end. */
+    public boolean next() {
+        if (index < 0 || isAtBlockEnd()) {
+            return seekPosition(record.position + 1);
         }
+        block.loadRecord(++index, record);
+        return true;
     }
 
-    /** Opens or creates a file for data derived from a full segment. Recovery deletes it if the segment is cut. */
-    public HistorySummaryFile openSummary(long segment) {
-        return files.openSummary(segment);
-    }
-
-    /** Returns the entry of the interval that contains target, or the nearest valid one before it. */
-    IndexEntry findIndexEntry(long target) {
-        for (long interval = Math.min(files.getInterval(target), getLastInterval()); interval > 0; interval--) {
-            IndexEntry entry = files.readIndexEntry(interval);
-            if (entry != null) {
-                return entry;
+    /** Moves in either direction to the first record at or after position; returns false if there is none. */
+    public boolean seekPosition(long position) {
+        if (index < 0 || position < block.getPosition(0) || position > block.getLastPosition()) {
+            index = -1;
+            if (!loadBlock(Math.max(1, position))) {
+                record.position = Math.max(0, position - 1);
+                return false;
             }
         }
-        return FIRST_ENTRY;
+        index = block.findIndex(position);
+        block.loadRecord(index, record);
+        return true;
     }
 
-    /** Returns the location of the last entry that satisfies isBefore, or 0. */
-    private long searchIndex(Predicate<IndexEntry> isBefore) {
-        long found = 0;
-        for (long low = 1, high = getLastInterval(); low <= high; ) {
-            long middle = (low + high) >>> 1;
-            IndexEntry entry = files.readIndexEntry(middle);
-            for (long interval = middle - 1; entry == null && interval >= low; interval--) {
-                entry = files.readIndexEntry(interval);
-            }
-            if (entry == null || isBefore.test(entry)) {
-                found = entry == null ? found : entry.location();
-                low = middle + 1;
-            } else {
-                high = middle - 1;
+    /** Moves to the record at position, which must exist, and returns {@link #record}. */
+    public HistoryRecord readRecord(long position) {
+        if (!seekPosition(position) || record.position != position) {
+            throw new CorruptDataException("the history has no record at position=" + position);
+        }
+        return record;
+    }
+
+    /** Returns whether the current record is the last of its block. */
+    public boolean isAtBlockEnd() {
+        return index == block.getCount() - 1;
+    }
+
+    /** Returns the sealed segment with the first record at or after position, which must not exceed the sealed one. */
+    public SegmentRange findSealedSegment(long position) {
+        return readSegmentRange(store.findSegment(position));
+    }
+
+    public SegmentRange readSegmentRange(long segmentNumber) {
+        return store.catalog.readRange(segmentNumber);
+    }
+
+    /** Returns the position of the last record in a block of a sealed segment; for block -1, that before the segment. */
+    public long getBlockEndPosition(SegmentRange range, int blockIndex) {
+        return blockIndex < 0
+                ? range.afterPosition()
+                : store.readSegment(range.number(), segment -> segment.index().getLastPosition(blockIndex));
+    }
+
+    /** Opens or creates a file for data derived from a sealed segment. */
+    public HistorySummaryFile openSummary(long segmentNumber) {
+        return new HistorySummaryFile(
+                store.directory.openOrCreate(HistoryFormat.getFileName(segmentNumber, HistoryFormat.SUMMARY_SUFFIX)));
+    }
+
+    LogCursor getEndMark() {
+        return endMark;
+    }
+
+    /** Returns a mark at or soon after position, which is at most the end position. Calls must ascend. */
+    LogCursor findMark(long position) {
+        if (marks == null) {
+            marksNumber = store.findSegment(position);
+            marks = store.readMarks(marksNumber);
+        }
+        LogCursor mark = marks.findAtOrAfter(position);
+        while (mark == null && !marks.equals(store.activeMarks)) {
+            marks = store.readMarks(++marksNumber);
+            mark = marks.findAtOrAfter(position);
+        }
+        return mark == null || mark.position() > endMark.position() ? endMark : mark;
+    }
+
+    private boolean loadBlock(long position) {
+        if (position <= writtenPosition) {
+            reader.loadBlock(store, lateOutcomes, position);
+            return true;
+        }
+        for (RecordBlock.Encoded unwritten : unwrittenBlocks) {
+            if (unwritten.lastPosition() >= position) {
+                block.decode(new ByteReader(unwritten.bytes()));
+                return true;
             }
         }
-        return found;
-    }
-
-    /** Entries after the last mark's interval may remain from a tail that recovery has cut. */
-    private long getLastInterval() {
-        return files.getInterval(Math.max(0, endLocation - HistoryRecord.HEADER_BYTES));
-    }
-
-    private void fillBuffer(boolean isSequential) {
-        int readBytes = isSequential ? Math.clamp(2L * bufferLength, MIN_READ_BYTES, MAX_READ_BYTES) : MIN_READ_BYTES;
-        if (buffer.length < readBytes) {
-            buffer = new byte[readBytes];
-        }
-        bufferLocation = nextLocation;
-        bufferLength = files.read(nextLocation, buffer, 0, (int) Math.min(readBytes, endLocation - nextLocation));
+        return false;
     }
 }

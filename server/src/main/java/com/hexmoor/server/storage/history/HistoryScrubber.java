@@ -2,19 +2,24 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
  * Verifies a whole history at a limited rate, so that damage is repaired while the siblings are still intact. A pass
- * starts at a random segment and wraps around, so frequent restarts leave no part unread. {@link History#doWork} throws
+ * starts at a random position and wraps around, so frequent restarts leave no part unread. {@link History#doWork} throws
  * for the damage that it finds.
  */
 public final class HistoryScrubber {
     private static final int STEP_BYTES = 256 << 10;
     private static final long MAX_FIRST_PAUSE_NANOS = 600_000_000_000L;
+    private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
+
+    private record Step(long nextPosition, long byteCount) {}
 
     private final NodeRuntime runtime;
+    private final BackgroundQueue queue;
     private final History history;
     private final double nanosPerByte;
     private final long pauseNanos;
@@ -22,15 +27,19 @@ public final class HistoryScrubber {
     /** Long.MAX_VALUE while a step runs, or if scrubbing is off. */
     private long nextStepNanos;
 
-    private long passEndLocation;
-    private long passDecidedPosition;
-    private long nextLocation;
-    private long remainingBytes;
+    // A pass reads [passStartPosition, passEndPosition], and then [1, passStartPosition).
+    private long passStartPosition;
+    private long passEndPosition;
+
+    /** 0 between passes. */
+    private long nextPosition;
+
     private long completedPassCount;
 
     public HistoryScrubber(NodeRuntime runtime, History history) {
         this.runtime = runtime;
         this.history = history;
+        queue = runtime.createBackgroundQueue("history-scrub");
         Settings settings = runtime.getCluster().settings();
         long nodeBytesPerSecond = settings.getLong("history_scrub_bytes_per_second", 4 << 20);
         nanosPerByte = 1e9 * Math.max(1, runtime.getSelf().ledgers().size()) / nodeBytesPerSecond;
@@ -48,58 +57,58 @@ public final class HistoryScrubber {
     public long doWork(long nowNanos, long decidedPosition) {
         if (nowNanos >= nextStepNanos) {
             nextStepNanos = Long.MAX_VALUE;
-            if (remainingBytes > 0) {
-                startStep();
-            } else {
-                startPass(decidedPosition);
+            if (nextPosition == 0) {
+                passEndPosition = history.getEndPosition();
+                passStartPosition = 1 + runtime.getRandom().nextLong(passEndPosition + 1);
+                nextPosition = passStartPosition;
             }
+            startStep(decidedPosition);
         }
         return nextStepNanos;
     }
 
-    private void startPass(long decidedPosition) {
-        passDecidedPosition = decidedPosition;
-        passEndLocation = history.getMarkLocation();
-        long randomValue = runtime.getRandom().nextLong();
-        history.flush(() -> history.scan(
-                scanner -> {
-                    scanner.seekSegment(Math.floorMod(randomValue, scanner.getFullSegmentCount() + 1));
-                    return scanner.getNextLocation();
-                },
-                startLocation -> {
-                    remainingBytes = passEndLocation;
-                    finishStep(startLocation, 0);
-                }));
-    }
-
-    private void startStep() {
-        long fromLocation = nextLocation;
-        long toLocation = Math.min(passEndLocation, fromLocation + Math.min(remainingBytes, STEP_BYTES));
-        long decidedPosition = passDecidedPosition;
+    private void startStep(long decidedPosition) {
+        long fromPosition = nextPosition;
+        long throughPosition = passEndPosition;
         history.scan(
-                scanner -> verifyRecords(scanner, fromLocation, toLocation, decidedPosition),
-                endLocation -> finishStep(endLocation, endLocation - fromLocation));
+                queue,
+                scanner -> verifyRecords(scanner, fromPosition, throughPosition, decidedPosition),
+                this::finishStep,
+                _ -> nextStepNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS);
     }
 
-    private void finishStep(long endLocation, long byteCount) {
-        nextLocation = endLocation < passEndLocation ? endLocation : 0;
-        remainingBytes -= byteCount;
-        boolean isComplete = remainingBytes <= 0;
-        completedPassCount += isComplete ? 1 : 0;
-        nextStepNanos = runtime.getNanoTime() + (isComplete ? pauseNanos : (long) (byteCount * nanosPerByte));
+    private void finishStep(Step step) {
+        nextPosition = step.nextPosition;
+        nextStepNanos = runtime.getNanoTime() + (long) (step.byteCount * nanosPerByte);
+        if (nextPosition > passEndPosition && passStartPosition > 1) {
+            passEndPosition = passStartPosition - 1;
+            passStartPosition = 1;
+            nextPosition = 1;
+        } else if (nextPosition > passEndPosition) {
+            completedPassCount++;
+            nextPosition = 0;
+            nextStepNanos += pauseNanos;
+        }
     }
 
-    /** Verifies the records that start in [fromLocation, toLocation), and returns the location of the next one. */
-    private static long verifyRecords(
-            HistoryScanner scanner, long fromLocation, long toLocation, long decidedPosition) {
+    /** Verifies about STEP_BYTES of the records in [fromPosition, throughPosition], and the marks stored with them. */
+    private static Step verifyRecords(
+            HistoryScanner scanner, long fromPosition, long throughPosition, long decidedPosition) {
         HistoryRecord record = scanner.record;
-        scanner.seekRecord(fromLocation);
-        while (scanner.getNextLocation() < toLocation && scanner.next()) {
-            // The outcome is outside the checksum, and a damaged one reads as UNDECIDED.
-            if (!record.isMark() && record.outcome == Outcome.UNDECIDED && record.position <= decidedPosition) {
+        long byteCount = 0;
+        boolean hasRecord = scanner.seekPosition(fromPosition);
+        for (; hasRecord && record.position <= throughPosition; hasRecord = scanner.next()) {
+            if (record.outcome == Outcome.UNDECIDED && record.position <= decidedPosition) {
                 throw new CorruptDataException("the history lacks the outcome of position=" + record.position);
             }
+            byteCount += record.payloadLength;
+            if (scanner.isAtBlockEnd()) {
+                scanner.findMark(record.position);
+                if (byteCount >= STEP_BYTES) {
+                    return new Step(record.position + 1, byteCount);
+                }
+            }
         }
-        return scanner.getNextLocation();
+        return new Step(throughPosition + 1, byteCount);
     }
 }

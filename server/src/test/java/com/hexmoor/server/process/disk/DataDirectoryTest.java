@@ -119,8 +119,16 @@ class DataDirectoryTest {
 
     @Test
     void refusesANewerFormat() throws IOException {
-        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v2." + CLUSTER_ID + ".a.lock"));
-        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 2");
+        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v3." + CLUSTER_ID + ".a.lock"));
+        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 3");
+    }
+
+    @Test
+    void marksAVersion1DirectoryAsVersion2() throws IOException {
+        Path data = Files.createDirectory(root.resolve("data"));
+        Files.createFile(data.resolve("hexmoor.v1." + CLUSTER_ID + ".a.lock"));
+        open(CLUSTER_ID, "a").close();
+        assertThat(data.toFile().list()).containsExactly("hexmoor.v2." + CLUSTER_ID + ".a.lock");
     }
 
     @Test

@@ -117,7 +117,7 @@ class CatchUpTest {
                             server.onFetchHistory(link, message);
                         }
                     },
-                    nowNanos -> Math.min(transfers.doWork(nowNanos), history.doWork(nowNanos)));
+                    nowNanos -> Math.min(transfers.doWork(nowNanos), history.doWork(nowNanos, position)));
         });
     }
 

@@ -72,7 +72,7 @@ class HistoryServerTest {
             var history = new History(runtime, "history", 0);
             var payload = new byte[20];
             for (int position = 1; position <= LAST_POSITION; position++) {
-                history.write(history.reserve(payload.length), position, 0, payload, 0, payload.length);
+                history.write(history.reserve(position, 0, payload.length), payload, 0);
                 if (position % recordsPerMark == 0) {
                     history.appendMark(new LogCursor(position, 0));
                 }
@@ -87,7 +87,7 @@ class HistoryServerTest {
                         message.readByte();
                         servers.get(message.readVarintAsInt()).onFetchHistory(link, message);
                     },
-                    nowNanos -> Math.min(transfers.doWork(nowNanos), history.doWork(nowNanos)));
+                    nowNanos -> Math.min(transfers.doWork(nowNanos), history.doWork(nowNanos, 0)));
         });
     }
 

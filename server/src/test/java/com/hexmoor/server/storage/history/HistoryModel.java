@@ -18,10 +18,9 @@ final class HistoryModel {
 
     /** An expected record. durableOutcome is what a completed sync has covered. */
     static final class Entry {
-        long location;
         long position;
         long timeMillis;
-        long auxiliary;
+        long previousTerms;
         byte[] payload;
         int outcome;
         int durableOutcome;
@@ -33,7 +32,7 @@ final class HistoryModel {
     final List<Entry> entries = new ArrayList<>();
     History history;
     long position;
-    long durableLocation;
+    long durablePosition;
 
     private final List<Entry> undecided = new ArrayList<>();
 
@@ -47,9 +46,18 @@ final class HistoryModel {
         open(0);
     }
 
-    void open(long replayFromLocation) {
-        history = new History(harness.getRuntime(), DIRECTORY, replayFromLocation);
-        harness.setWork(history::doWork);
+    void open(long checkpointPosition) {
+        history = new History(harness.getRuntime(), DIRECTORY, checkpointPosition);
+        harness.setWork(nowNanos -> history.doWork(nowNanos, getDecidedPosition()));
+    }
+
+    long getDecidedPosition() {
+        return undecided.isEmpty() ? history.getEndPosition() : undecided.getFirst().position - 1;
+    }
+
+    void decideAll() {
+        undecided.forEach(this::decide);
+        undecided.clear();
     }
 
     /** Appends recordCount records and a mark, leaving some undecided. */
@@ -60,12 +68,12 @@ final class HistoryModel {
             entry.timeMillis = 1_800_000_000_000L + position / 7;
             entry.payload = new byte[random.nextInt(20) == 0 ? random.nextInt(1, 2570) : random.nextInt(1, 60)];
             random.nextBytes(entry.payload);
-            entry.location = history.reserve(entry.payload.length);
-            history.write(entry.location, entry.position, entry.timeMillis, entry.payload, 0, entry.payload.length);
+            history.write(history.reserve(entry.position, entry.timeMillis, entry.payload.length), entry.payload, 0);
             if (!entries.isEmpty() && random.nextInt(10) == 0) {
                 entry.original = entries.get(random.nextInt(entries.size()));
-                entry.auxiliary = entry.original.location;
-                history.setAuxiliary(entry.location, entry.auxiliary);
+            } else if (random.nextInt(10) == 0) {
+                entry.previousTerms = random.nextLong();
+                history.setPreviousTermsAt(entry.position, entry.previousTerms);
             }
             entries.add(entry);
             if (random.nextInt(4) == 0) {
@@ -94,12 +102,12 @@ final class HistoryModel {
     }
 
     void startSync(Runnable onDurable) {
-        long location = history.getEndLocation();
+        long endPosition = history.getEndPosition();
         List<Entry> decided = entries.stream()
                 .filter(entry -> entry.outcome != entry.durableOutcome)
                 .toList();
         history.sync(() -> {
-            durableLocation = location;
+            durablePosition = endPosition;
             decided.forEach(entry -> entry.durableOutcome = entry.outcome);
             onDurable.run();
         });
@@ -111,13 +119,13 @@ final class HistoryModel {
 
     /** Opens the history after a restart, checks that only unsynced data is lost, and forgets that data. */
     void recover() {
-        open(durableLocation);
-        assertThat(history.getEndLocation()).isGreaterThanOrEqualTo(durableLocation);
-        entries.removeIf(entry -> entry.location >= history.getEndLocation());
+        open(durablePosition);
+        assertThat(history.getEndPosition()).isGreaterThanOrEqualTo(durablePosition);
+        entries.removeIf(entry -> entry.position > history.getEndPosition());
         undecided.clear();
         var record = new HistoryRecord();
         for (Entry entry : entries) {
-            history.read(entry.location, record);
+            history.read(entry.position, record);
             assertThat(record.outcome).isIn(entry.outcome, entry.durableOutcome);
             entry.outcome = record.outcome;
             if (entry.outcome == Outcome.UNDECIDED) {
@@ -150,8 +158,8 @@ final class HistoryModel {
     }
 
     static void checkRecord(HistoryRecord record, Entry expected) {
-        assertThat(new long[] {record.position, record.timeMillis, record.outcome, record.auxiliary})
-                .isEqualTo(new long[] {expected.position, expected.timeMillis, expected.outcome, expected.auxiliary});
+        assertThat(new long[] {record.position, record.timeMillis, record.outcome})
+                .isEqualTo(new long[] {expected.position, expected.timeMillis, expected.outcome});
         assertThat(Arrays.copyOfRange(record.bytes, record.payloadOffset, record.payloadOffset + record.payloadLength))
                 .isEqualTo(expected.payload);
     }
@@ -161,6 +169,9 @@ final class HistoryModel {
                 ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) entry.position % 64)
                 : Outcome.COMMITTED;
         entry.outcome = entry.original == null ? outcome : Outcome.markDuplicate(outcome);
-        history.setOutcome(entry.location, entry.outcome);
+        if (entry.original != null) {
+            history.setOriginalAt(entry.position, entry.original.position, entry.original.timeMillis);
+        }
+        history.setOutcomeAt(entry.position, entry.outcome);
     }
 }

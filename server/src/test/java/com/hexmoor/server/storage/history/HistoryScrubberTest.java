@@ -18,12 +18,11 @@ class HistoryScrubberTest {
     private static final int RECORD_COUNT = 1000;
     private static final int RECORD_BYTES = 1000;
     private static final int SEGMENT_BYTES = 64 << 10;
-    /** A segment's header and four index entries precede its records. */
-    private static final int DATA_OFFSET = 5 * 32;
 
     private final List<CorruptDataException> failures = new ArrayList<>();
     private ComponentHarness harness;
     private HistoryScrubber scrubber;
+    private long undecidedPosition;
 
     @Test
     void limitsItsRateAndPausesBetweenPasses() {
@@ -38,26 +37,26 @@ class HistoryScrubberTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 66, 300, 555, 800, 998, 999})
-    void findsADamagedRecordInOnePass(int recordIndex) {
-        startScrubber(recordIndex, 100_000, RECORD_COUNT);
-        flipBit(recordIndex, 100);
+    @ValueSource(ints = {0, 1, 4, 7, 12, 13})
+    void findsADamagedRecordInOnePass(int segmentNumber) {
+        startScrubber(segmentNumber, 100_000, RECORD_COUNT);
+        flipBit(HistoryFormat.SEGMENT_SUFFIX, segmentNumber);
         harness.runFor(700 * SECOND);
-        assertThat(failures).singleElement().asString().contains("fails its checksum");
+        assertThat(failures).singleElement().asString().contains("has an invalid block");
     }
 
     @Test
-    void findsADamagedOutcome() {
+    void findsAMissingOutcome() {
+        undecidedPosition = RECORD_COUNT;
         startScrubber(2, 100_000, RECORD_COUNT);
-        flipBit(500, 4);
         harness.runFor(700 * SECOND);
-        assertThat(failures).singleElement().asString().contains("lacks the outcome of position=501");
+        assertThat(failures).singleElement().asString().contains("lacks the outcome of position=1000");
     }
 
     @Test
     void acceptsAMissingOutcomeAfterTheDecidedPosition() {
+        undecidedPosition = 501;
         startScrubber(3, 100_000, 500);
-        flipBit(500, 4);
         harness.runFor(700 * SECOND);
         assertThat(failures).isEmpty();
         assertThat(scrubber.getCompletedPassCount()).isEqualTo(1);
@@ -77,17 +76,17 @@ class HistoryScrubberTest {
                         "history_segment_bytes", Integer.toString(SEGMENT_BYTES),
                         "history_scrub_bytes_per_second", Integer.toString(bytesPerSecond)));
         var history = new History(harness.getRuntime(), HistoryModel.DIRECTORY, 0);
-        var payload = new byte[RECORD_BYTES - History.getRecordBytes(0)];
+        var payload = new byte[RECORD_BYTES];
         for (int position = 1; position <= RECORD_COUNT; position++) {
-            long location = history.reserve(payload.length);
-            history.write(location, position, 1, payload, 0, payload.length);
-            history.setOutcome(location, Outcome.COMMITTED);
+            long slot = history.reserve(position, 1, payload.length);
+            history.write(slot, payload, 0);
+            history.setOutcome(slot, position == undecidedPosition ? Outcome.UNDECIDED : Outcome.COMMITTED);
         }
         history.appendMark(new LogCursor(RECORD_COUNT, 0));
         scrubber = new HistoryScrubber(harness.getRuntime(), history);
         harness.setWork(nowNanos -> {
             try {
-                return Math.min(scrubber.doWork(nowNanos, decidedPosition), history.doWork(nowNanos));
+                return Math.min(scrubber.doWork(nowNanos, decidedPosition), history.doWork(nowNanos, decidedPosition));
             } catch (CorruptDataException exception) {
                 failures.add(exception);
                 return Long.MAX_VALUE;
@@ -96,9 +95,11 @@ class HistoryScrubberTest {
         harness.runFor(3 * SECOND);
     }
 
-    private void flipBit(int recordIndex, int recordOffset) {
-        int location = recordIndex * RECORD_BYTES + recordOffset;
-        String path = harness.getDisk().listPaths().get(location / SEGMENT_BYTES);
-        harness.getDisk().flipBit(path, DATA_OFFSET + location % SEGMENT_BYTES, 0);
+    private void flipBit(String suffix, int fileIndex) {
+        String path = harness.getDisk().listPaths().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList()
+                .get(fileIndex);
+        harness.getDisk().flipBit(path, harness.getDisk().getSize(path) * fileIndex / 14, 0);
     }
 }

@@ -11,7 +11,9 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.history.HistoryModel.Entry;
+import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -65,17 +67,7 @@ class HistoryTest {
         model.harness.getDisk().flipBit(path, offset, model.random.nextInt(8));
         model.harness.restartAfterCrash();
         try {
-            model.open(model.durableLocation);
-            var record = new HistoryRecord();
-            int lostOutcomeCount = 0;
-            for (Entry entry : model.entries) {
-                model.history.read(entry.location, record);
-                if (record.outcome == Outcome.UNDECIDED && entry.outcome != Outcome.UNDECIDED) {
-                    entry.outcome = Outcome.UNDECIDED;
-                    lostOutcomeCount++;
-                }
-            }
-            assertThat(lostOutcomeCount).isLessThanOrEqualTo(1);
+            model.open(model.durablePosition);
             checkAllReaders(model);
         } catch (CorruptDataException detected) {
             assertThat(detected).hasMessageContaining("history");
@@ -83,37 +75,68 @@ class HistoryTest {
     }
 
     @Test
-    void damagedIndexEntriesOnlySlowSeeks() {
+    void lostCatalogIsRebuiltFromTheFooters() {
         var model = new HistoryModel(1);
-        model.runRandomSteps(100);
+        model.appendSlice(5000);
         model.sync();
-        for (String path : model.harness.getDisk().listPaths()) {
-            model.harness.getDisk().flipBit(path, 40, 0);
-        }
-        model.harness.restartAfterPowerLoss();
+        model.harness.getDisk().delete(HistoryModel.DIRECTORY + "/" + SegmentCatalog.FILE_NAME);
+        model.harness.restartAfterCrash();
         model.recover();
         checkAllReaders(model);
     }
 
-    @Test
-    void missingSegmentIsCorruption() {
-        var model = new HistoryModel(2);
-        model.appendSlice(5000);
-        model.sync();
-        model.harness.getDisk().delete(model.harness.getDisk().listPaths().get(1));
-        model.harness.restartAfterCrash();
-        assertThatThrownBy(() -> model.open(model.durableLocation))
-                .isInstanceOf(CorruptDataException.class)
-                .hasMessageContaining("is missing");
+    /** One replica decides late, marks at random and loses power; the other decides at once and marks once. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void sealedSegmentsDependOnlyOnTheRecords(long seed) {
+        var delayed = new HistoryModel(seed);
+        for (int round = 0; round < 4; round++) {
+            delayed.appendSlice(400);
+            delayed.runRandomSteps(40);
+            delayed.sync();
+            delayed.runRandomSteps(20);
+            delayed.harness.restartAfterPowerLoss();
+            delayed.recover();
+        }
+        delayed.decideAll();
+        var direct = new HistoryModel(seed);
+        for (Entry entry : delayed.entries) {
+            direct.history.write(
+                    direct.history.reserve(entry.position, entry.timeMillis, entry.payload.length), entry.payload, 0);
+            direct.history.setOutcomeAt(entry.position, entry.outcome);
+            if (entry.original != null) {
+                direct.history.setOriginalAt(entry.position, entry.original.position, entry.original.timeMillis);
+            } else if (entry.outcome == Outcome.COMMITTED) {
+                direct.history.setPreviousTermsAt(entry.position, entry.previousTerms);
+            }
+        }
+        direct.history.appendMark(new LogCursor(delayed.position, 0));
+        assertThat(readSealedSegments(delayed)).hasSizeGreaterThan(1).isEqualTo(readSealedSegments(direct));
+    }
+
+    private static List<ByteBuffer> readSealedSegments(HistoryModel model) {
+        model.harness.runFor(10 * Scheduler.SECOND);
+        var segments = new ArrayList<ByteBuffer>();
+        for (long lastPosition = 0; lastPosition < model.history.getSealedPosition(); ) {
+            String name = HistoryFormat.getFileName(segments.size(), HistoryFormat.SEGMENT_SUFFIX);
+            try (DiskFile file = model.harness.getDisk().open(HistoryModel.DIRECTORY + "/" + name)) {
+                var bytes = new byte[(int) file.getSize()];
+                file.read(0, bytes, 0, bytes.length);
+                lastPosition =
+                        SegmentFooter.read(file, name, segments.size()).range().lastPosition();
+                segments.add(ByteBuffer.wrap(bytes));
+            }
+        }
+        return segments;
     }
 
     @Test
-    void replayLocationPastTheFilesIsCorruption() {
+    void checkpointPastTheFilesIsCorruption() {
         var model = new HistoryModel(3);
         model.appendSlice(10);
         model.sync();
         model.harness.restartAfterCrash();
-        assertThatThrownBy(() -> model.open(model.durableLocation + 1)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> model.open(model.durablePosition + 1)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test
@@ -121,17 +144,18 @@ class HistoryTest {
         var model = new HistoryModel(4);
         model.appendSlice(10);
         model.sync();
-        String path = model.harness.getDisk().listPaths().getFirst();
+        String path = model.harness.getDisk().listPaths().getLast();
         try (DiskFile file = model.harness.getDisk().open(path)) {
-            var header = new ByteWriter().writeBytes(ChecksummedBlock.read(file, path, 0), 0, 32);
-            header.getArray()[16] = 2;
+            byte[] frame = ChecksummedBlock.read(file, path, 0);
+            var header = new ByteWriter().writeBytes(frame, 0, frame.length);
+            header.getArray()[ChecksummedBlock.HEADER_BYTES] = 3;
             ChecksummedBlock.seal(header, 0, 0);
             file.write(0, header.getArray(), 0, header.getLength());
         }
         model.harness.restartAfterCrash();
         assertThatThrownBy(() -> model.open(0))
                 .isInstanceOf(IllegalStateException.class)
-                .hasMessageContaining("formatVersion=2");
+                .hasMessageContaining("formatVersion=3");
         assertThat(model.harness.getDisk().exists(path)).isTrue();
     }
 
@@ -139,14 +163,14 @@ class HistoryTest {
     void recordsBecomeDurableWithoutASyncCall() {
         var model = new HistoryModel(5);
         model.appendSlice(300);
-        long endLocation = model.history.getEndLocation();
-        model.harness.runFor(2 * Scheduler.SECOND);
+        long endPosition = model.history.getEndPosition();
+        model.harness.runFor(4 * Scheduler.SECOND);
         assertThat(model.history.getUnwrittenBytes()).isZero();
-        assertThat(model.history.doWork(model.harness.getRuntime().getNanoTime()))
+        assertThat(model.history.doWork(model.harness.getRuntime().getNanoTime(), 0))
                 .isEqualTo(Long.MAX_VALUE);
         model.harness.getDisk().losePower(0);
         model.harness.restartAfterPowerLoss();
-        model.open(endLocation);
+        model.open(endPosition);
         checkAllReaders(model);
     }
 
@@ -169,21 +193,25 @@ class HistoryTest {
         model.startSync(() -> {});
         model.history.close();
         model.harness.runFor(2 * Scheduler.SECOND);
-        assertThat(model.durableLocation).isZero();
+        assertThat(model.durablePosition).isZero();
         assertThat(model.harness.getDisk().listPaths()).isEmpty();
     }
 
     private static void checkAllReaders(HistoryModel model) {
         var record = new HistoryRecord();
         for (Entry entry : model.entries) {
-            model.history.read(entry.location, record);
+            model.history.read(entry.position, record);
             HistoryModel.checkRecord(record, entry);
+            if (entry.outcome == Outcome.COMMITTED) {
+                assertThat(record.previousTerms).isEqualTo(entry.previousTerms);
+            }
         }
         int index = 0;
-        for (long location = 0; location < model.history.getEndLocation(); ) {
-            byte[] bytes = model.history.readForReplay(location, 1 + model.random.nextInt(20_000));
+        for (long position = 0; position < model.history.getEndPosition(); ) {
+            byte[] bytes = model.history.readForReplay(position, 1 + model.random.nextInt(20_000));
             index = model.checkRecords(bytes, index);
-            location += bytes.length;
+            record.parse(bytes, bytes.length - HistoryRecord.MARK_BYTES);
+            position = record.position;
         }
         assertThat(index).isEqualTo(model.entries.size());
         checkFetch(model, model.random.nextLong(model.position + 2));
@@ -203,7 +231,7 @@ class HistoryTest {
                 break;
             }
             index = model.checkRecords(bytes, index);
-            mark.parse(bytes, bytes.length - History.getRecordBytes(0));
+            mark.parse(bytes, bytes.length - HistoryRecord.MARK_BYTES);
         }
         assertThat(index).isEqualTo(model.entries.size());
     }

@@ -1,0 +1,43 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
+
+/** Reads the blocks of segment files for one thread. It reads ahead while its caller asks for consecutive blocks. */
+final class BlockReader {
+    private static final int MAX_READ_BYTES = 256 << 10;
+
+    final RecordBlock block = new RecordBlock(0);
+
+    private final ByteWriter buffer = new ByteWriter();
+    private final ByteReader unreadBlocks = new ByteReader();
+
+    /** The position after the last block that was loaded from the buffer. */
+    private long nextPosition = -1;
+
+    /** Loads the block with the first record at or after position, which must be written, and its late outcomes. */
+    void loadBlock(SegmentStore store, LateOutcomes lateOutcomes, long position) {
+        if (position != nextPosition || !unreadBlocks.hasRemaining()) {
+            int maxBytes = position == nextPosition ? Math.min(MAX_READ_BYTES, 4 * buffer.getLength()) : 0;
+            discardBuffer();
+            store.readSegment(store.findSegment(position), segment -> {
+                if (!segment.contains(position)) {
+                    throw new CorruptDataException("file " + segment.shared().path + " lacks position=" + position);
+                }
+                return segment.readBlocks(segment.index().findBlock(position), maxBytes, buffer);
+            });
+            unreadBlocks.wrap(buffer.getArray(), 0, buffer.getLength());
+        }
+        Segment.decodeBlock(unreadBlocks, block);
+        nextPosition = block.getLastPosition() + 1;
+        if (!block.isDecided()) {
+            lateOutcomes.applyTo(block);
+        }
+    }
+
+    /** Must precede a call with other late outcomes, which may lack those of the buffered blocks. */
+    void discardBuffer() {
+        nextPosition = -1;
+    }
+}

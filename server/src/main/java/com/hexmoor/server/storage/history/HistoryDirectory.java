@@ -1,0 +1,118 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.server.runtime.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of a history, and the set of its files that are not yet durable. Thread-safe. After {@link #close()},
+ * calls throw {@link CancellationException}, so a late background task creates no file.
+ */
+final class HistoryDirectory {
+    private static final int MAX_UNSYNCED_FILES = 16;
+
+    /** A process's histories sync one at a time, so that they do not fill the queue of a disk that the log shares. */
+    private static final Object SYNC_LOCK = new Object();
+
+    final Disk disk;
+
+    private final String directory;
+    private final List<SharedFile> unsyncedFiles = new ArrayList<>();
+    private boolean isDirectoryUnsynced;
+    private boolean isClosed;
+
+    HistoryDirectory(Disk disk, String directory) {
+        this.disk = disk;
+        this.directory = directory;
+    }
+
+    String getPath(String name) {
+        return directory + "/" + name;
+    }
+
+    synchronized @Nullable SharedFile openIfPresent(String name) {
+        checkOpen();
+        return disk.exists(getPath(name)) ? openOrCreate(name) : null;
+    }
+
+    synchronized SharedFile openOrCreate(String name) {
+        checkOpen();
+        return new SharedFile(disk.open(getPath(name)), getPath(name));
+    }
+
+    /** Creates an empty file. Handles of an earlier file of that name keep their content. */
+    synchronized SharedFile create(String name) {
+        delete(name);
+        return openOrCreate(name);
+    }
+
+    synchronized void delete(String name) {
+        checkOpen();
+        isDirectoryUnsynced = true;
+        disk.delete(getPath(name));
+    }
+
+    /** Durably and atomically replaces the file name with the complete file source. */
+    void replace(SharedFile source, String name) {
+        source.file.sync();
+        synchronized (this) {
+            checkOpen();
+            disk.rename(source.path, getPath(name));
+        }
+        syncEntries();
+    }
+
+    /** Makes creations, renames and deletions durable. */
+    void syncEntries() {
+        disk.syncDirectory(directory);
+    }
+
+    /** Makes the next {@link #sync} cover the completed writes to written. */
+    void addUnsynced(SharedFile written) {
+        synchronized (this) {
+            checkOpen();
+            if (!unsyncedFiles.contains(written)) {
+                unsyncedFiles.add(written.retain());
+            }
+            if (unsyncedFiles.size() <= MAX_UNSYNCED_FILES) {
+                return;
+            }
+        }
+        sync();
+    }
+
+    void sync() {
+        synchronized (SYNC_LOCK) {
+            List<SharedFile> syncedFiles;
+            boolean syncsEntries;
+            synchronized (this) {
+                checkOpen();
+                syncedFiles = List.copyOf(unsyncedFiles);
+                unsyncedFiles.clear();
+                syncsEntries = isDirectoryUnsynced;
+                isDirectoryUnsynced = false;
+            }
+            for (SharedFile shared : syncedFiles) {
+                shared.file.sync();
+                shared.close();
+            }
+            if (syncsEntries) {
+                syncEntries();
+            }
+        }
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        unsyncedFiles.forEach(SharedFile::close);
+        unsyncedFiles.clear();
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new CancellationException("history directory=" + directory + " is closed");
+        }
+    }
+}

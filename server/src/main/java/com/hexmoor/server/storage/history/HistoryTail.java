@@ -1,0 +1,251 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * The part of a history that still changes, and the node-thread side of writing it. A block normally reaches its segment
+ * once, with all of its outcomes. A sync puts the rest in the journal: the held blocks, late outcomes and marks.
+ *
+ * <pre>
+ * first frame: byte version, varint segment size, then the fields of any frame
+ * frame:       last mark, sealed prefix, marks, late outcomes, varint block count, sized blocks, the writer's state
+ * </pre>
+ */
+final class HistoryTail {
+    private static final int BLOCKS_PER_WRITE = 16;
+    private static final int MAX_JOURNAL_SLACK_BYTES = 8 << 20;
+
+    /** Longer than a replica's own sync interval, so that it covers only the changes that come without input. */
+    private static final long SYNC_INTERVAL_NANOS = 1_500_000_000;
+
+    final long segmentBytes;
+    final RecentBlocks blocks;
+    final HistoryJournal journal;
+
+    /** Replaced, never emptied, when segments are rewritten: a scanner may still be reading their earlier files. */
+    LateOutcomes lateOutcomes = new LateOutcomes();
+
+    private final NodeRuntime runtime;
+    private final SegmentStore store;
+    private final HistoryTasks tasks;
+    private final SegmentWriter writer;
+    private final BackgroundQueue writeQueue;
+    private final BackgroundQueue syncQueue;
+
+    /** A reply to a sibling ends at a stored mark, so their distance follows the heap: at most 32 KiB of payloads. */
+    private final long markIntervalBytes;
+
+    private LogCursor mark = LogCursor.START;
+    private long bytesSinceStoredMark;
+    private List<RecordBlock.Encoded> writableBlocks = new ArrayList<>();
+    private SegmentWriter.Progress written;
+    private SegmentWriter.Progress durable;
+
+    // What the journal already holds, or will hold when the current sync completes.
+    private LateOutcomes unjournaledOutcomes = new LateOutcomes();
+    private Set<RecordBlock.Encoded> journaledBlocks = Set.of();
+    private long journaledPosition;
+
+    /** The bytes that may be appended before the journal is replaced; at 0 or below, the next frame is complete. */
+    private long journalBudgetBytes;
+
+    private List<Runnable> syncCallbacks = new ArrayList<>();
+    private boolean isDirty;
+    private boolean isSyncing;
+    private long nextSyncNanos;
+
+    /** Restores the state of the last sync; throws {@link CorruptDataException} if it ends before minPosition. */
+    HistoryTail(NodeRuntime runtime, SegmentStore store, HistoryTasks tasks, long memoryBytes, long minPosition) {
+        this.runtime = runtime;
+        this.store = store;
+        this.tasks = tasks;
+        journal = new HistoryJournal(store.directory);
+        String journalPath = store.directory.getPath(HistoryJournal.FILE_NAME);
+        List<ByteReader> frames = journal.recoverFrames();
+        if (frames.isEmpty()) {
+            long configuredBytes = runtime.getCluster().settings().getLong("history_segment_bytes", 32 << 20);
+            segmentBytes = Long.highestOneBit(Math.clamp(configuredBytes, 4096, 1 << 30));
+        } else {
+            HistoryFormat.readVersion(frames.getFirst(), journalPath);
+            segmentBytes = frames.getFirst().readVarint();
+        }
+        markIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
+        blocks = new RecentBlocks(segmentBytes, memoryBytes);
+        writer = new SegmentWriter(store, segmentBytes);
+        var blocksByFirstPosition = new TreeMap<Long, byte[]>();
+        frames.forEach(frame -> restoreFrame(frame, blocksByFirstPosition));
+        if (mark.position() < minPosition) {
+            throw new CorruptDataException("history file=%s ends at position=%d, before checkpointPosition=%d"
+                    .formatted(journalPath, mark.position(), minPosition));
+        }
+        writer.recoverFiles();
+        written = writer.getProgress();
+        durable = written;
+        blocksByFirstPosition.tailMap(written.writtenPosition(), false).values().forEach(blocks::restoreBlock);
+        lateOutcomes = lateOutcomes.copyRange(store.sealed.lastPosition(), Long.MAX_VALUE);
+        writeQueue = runtime.createBackgroundQueue("history-write");
+        syncQueue = runtime.createBackgroundQueue("history-sync");
+    }
+
+    LogCursor getMark() {
+        return mark;
+    }
+
+    SegmentWriter.Progress getWritten() {
+        return written;
+    }
+
+    SegmentWriter.Progress getDurable() {
+        return durable;
+    }
+
+    long reserve(long position, long timeMillis, int payloadLength) {
+        if (position <= mark.position() || payloadLength > HistoryRecord.MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("position=%d or payloadLength=%d is out of range at markPosition=%d"
+                    .formatted(position, payloadLength, mark.position()));
+        }
+        bytesSinceStoredMark += payloadLength;
+        return blocks.reserve(position, timeMillis, payloadLength);
+    }
+
+    void update(long position, int outcome, RecordDetails details) {
+        isDirty = true;
+        // A replay after a restart decides sealed records again.
+        if (!blocks.update(position, outcome, details) && position > store.sealed.lastPosition()) {
+            lateOutcomes.add(position, outcome, details);
+            unjournaledOutcomes.add(position, outcome, details);
+        }
+    }
+
+    void appendMark(LogCursor cursor) {
+        if (cursor.position() > mark.position()) {
+            mark = cursor;
+            isDirty = true;
+            if (bytesSinceStoredMark >= markIntervalBytes) {
+                store.activeMarks.add(cursor);
+                bytesSinceStoredMark = 0;
+            }
+        }
+    }
+
+    /** Schedules a sync for a change of the store's prefixes. */
+    void markDirty() {
+        isDirty = true;
+    }
+
+    void sync(Runnable onDurable) {
+        syncCallbacks.add(onDurable);
+        if (!isSyncing) {
+            startSync();
+        }
+    }
+
+    /** Starts due writes and syncs, and returns when to call again. */
+    long doWork(long nowNanos) {
+        blocks.takeWritableBlocks(mark.position(), writableBlocks);
+        if (writableBlocks.size() >= BLOCKS_PER_WRITE) {
+            startWrite(() -> {}, () -> {});
+        }
+        if (isDirty && !isSyncing && nowNanos >= nextSyncNanos) {
+            startSync();
+        }
+        return isDirty && !isSyncing ? nextSyncNanos : Long.MAX_VALUE;
+    }
+
+    private void startWrite(Runnable afterWriteTask, Runnable onWritten) {
+        List<RecordBlock.Encoded> taken = writableBlocks;
+        writableBlocks = new ArrayList<>();
+        Supplier<SegmentWriter.Progress> task = () -> {
+            writer.appendBlocks(taken);
+            afterWriteTask.run();
+            return writer.getProgress();
+        };
+        tasks.compute(writeQueue, task, progress -> {
+            written = progress;
+            blocks.markWritten(taken.size());
+            onWritten.run();
+        });
+    }
+
+    private void startSync() {
+        List<Runnable> callbacks = syncCallbacks;
+        syncCallbacks = new ArrayList<>();
+        isSyncing = true;
+        isDirty = false;
+        nextSyncNanos = runtime.getNanoTime() + SYNC_INTERVAL_NANOS;
+        blocks.takeWritableBlocks(mark.position(), writableBlocks);
+        boolean isComplete = journalBudgetBytes <= 0;
+        ByteWriter frame = encodeFrame(isComplete);
+        startWrite(() -> writer.encodeState(isComplete, frame), () -> commitFrame(frame, isComplete, callbacks));
+    }
+
+    /** The frame names blocks in the segments, so those become durable first. */
+    private void commitFrame(ByteWriter frame, boolean isComplete, List<Runnable> callbacks) {
+        journalBudgetBytes = isComplete
+                ? frame.getLength() + Math.min(MAX_JOURNAL_SLACK_BYTES, segmentBytes / 4)
+                : journalBudgetBytes - frame.getLength();
+        SegmentWriter.Progress committed = written;
+        Supplier<SegmentWriter.Progress> task = () -> {
+            store.directory.sync();
+            if (isComplete) {
+                journal.replaceFrames(frame);
+            } else {
+                journal.appendFrame(frame);
+            }
+            return committed;
+        };
+        tasks.compute(syncQueue, task, progress -> {
+            durable = progress;
+            callbacks.forEach(Runnable::run);
+            isSyncing = false;
+            if (!syncCallbacks.isEmpty()) {
+                startSync();
+            }
+        });
+    }
+
+    /** Encodes a frame up to the writer's state. */
+    private ByteWriter encodeFrame(boolean isComplete) {
+        var frame = new ByteWriter();
+        if (isComplete) {
+            frame.writeByte(HistoryFormat.VERSION).writeVarint(segmentBytes);
+        }
+        mark.encode(frame);
+        store.sealed.encode(frame);
+        store.activeMarks.encode(isComplete ? 0 : journaledPosition, mark.position(), frame);
+        (isComplete ? lateOutcomes : unjournaledOutcomes).encode(frame);
+        List<RecordBlock.Encoded> held = blocks.encodeHeldBlocks(mark.position());
+        List<RecordBlock.Encoded> changed = held.stream()
+                .filter(block -> isComplete || !journaledBlocks.contains(block))
+                .toList();
+        frame.writeVarint(changed.size());
+        changed.forEach(block -> frame.writeSizedBytes(block.bytes()));
+        journaledBlocks = Set.copyOf(held);
+        journaledPosition = mark.position();
+        unjournaledOutcomes = new LateOutcomes();
+        return frame;
+    }
+
+    private void restoreFrame(ByteReader frame, Map<Long, byte[]> blocksByFirstPosition) {
+        mark = LogCursor.decode(frame);
+        store.sealed = SegmentPrefix.decode(frame);
+        store.activeMarks.addEncoded(frame);
+        lateOutcomes.addEncoded(frame);
+        for (int remaining = frame.readCount(); remaining > 0; remaining--) {
+            byte[] block = frame.readSizedBytes();
+            blocksByFirstPosition.put(RecordBlock.decodeFirstPosition(block), block);
+        }
+        writer.restoreState(frame);
+    }
+}

@@ -1,0 +1,57 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a history's background tasks. No callback runs after {@link #close()} or after a task has found corruption. */
+final class HistoryTasks {
+    private boolean isClosed;
+    private volatile @Nullable CorruptDataException corruption;
+
+    /** Runs a task that uses no sealed segment, so that its data is always available. */
+    <T> void compute(BackgroundQueue queue, Supplier<T> task, Consumer<T> onCompleted) {
+        compute(queue, task, onCompleted, unavailable -> {
+            throw new IllegalStateException("a history task has no handler for unavailable data", unavailable);
+        });
+    }
+
+    <T> void compute(
+            BackgroundQueue queue,
+            Supplier<T> task,
+            Consumer<T> onCompleted,
+            Consumer<HistoryUnavailableException> onUnavailable) {
+        Supplier<Runnable> guardedTask = () -> {
+            try {
+                T result = task.get();
+                return () -> onCompleted.accept(result);
+            } catch (HistoryUnavailableException exception) {
+                return () -> onUnavailable.accept(exception);
+            } catch (CorruptDataException exception) {
+                corruption = exception;
+            } catch (CancellationException closed) {
+                // The history was closed, so the result is not needed.
+            }
+            return () -> {};
+        };
+        queue.compute(guardedTask, callback -> {
+            if (!isClosed && corruption == null) {
+                callback.run();
+            }
+        });
+    }
+
+    void throwIfCorrupt() {
+        CorruptDataException found = corruption;
+        if (found != null) {
+            throw found;
+        }
+    }
+
+    void close() {
+        isClosed = true;
+    }
+}

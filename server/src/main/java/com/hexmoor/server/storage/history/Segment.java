@@ -1,0 +1,64 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
+
+/** A reference to a segment's file, with the index that matches it. Its records follow afterPosition. */
+record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex index) implements AutoCloseable {
+    /** Reads the index of a full segment. It takes over file, and closes it on failure. */
+    static Segment open(DiskFile file, String path, long number) {
+        try (var shared = new SharedFile(file, path)) {
+            SegmentFooter footer = SegmentFooter.read(file, path, number);
+            var index = new SegmentIndex();
+            index.addEncoded(HistoryFormat.readBlock(file, path, footer.indexOffset()));
+            return new Segment(number, footer.range().afterPosition(), shared.retain(), index);
+        }
+    }
+
+    boolean contains(long position) {
+        int blockCount = index.getBlockCount();
+        return position > afterPosition && blockCount > 0 && position <= index.getLastPosition(blockCount - 1);
+    }
+
+    SegmentFooter readFooter() {
+        return SegmentFooter.read(shared.file, shared.path, number);
+    }
+
+    /**
+     * Replaces the content of out with verified blocks from firstBlock on: one, and more while they fit in maxBytes.
+     * Returns the index of the next block.
+     */
+    int readBlocks(int firstBlock, int maxBytes, ByteWriter out) {
+        long startOffset = index.getOffset(firstBlock);
+        int endBlock = firstBlock + 1;
+        while (endBlock < index.getBlockCount() && index.getOffset(endBlock + 1) - startOffset <= maxBytes) {
+            endBlock++;
+        }
+        out.clear().reserve((int) (index.getOffset(endBlock) - startOffset));
+        ChecksummedBlock.readFully(shared.file, shared.path, startOffset, out.getArray(), out.getLength());
+        for (int block = firstBlock; block < endBlock; block++) {
+            long offset = index.getOffset(block);
+            int blockBytes = (int) (index.getOffset(block + 1) - offset);
+            ChecksummedBlock.verify(out.getArray(), (int) (offset - startOffset), blockBytes, shared.path, offset);
+        }
+        return endBlock;
+    }
+
+    /** Decodes the next of the blocks that {@link #readBlocks} has returned. */
+    static void decodeBlock(ByteReader blocks, RecordBlock into) {
+        blocks.skip(ChecksummedBlock.HEADER_BYTES);
+        into.decode(blocks);
+    }
+
+    Segment retain() {
+        shared.retain();
+        return this;
+    }
+
+    @Override
+    public void close() {
+        shared.close();
+    }
+}
