@@ -13,6 +13,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /** The operations that scenarios submit without bench. */
@@ -25,21 +26,26 @@ final class DirectClient {
     /** Opens every account of population with a low balance. Bench then finds them open. */
     static void openLowBalances(ScenarioCluster cluster, Population population) {
         try (HexmoorClient client = cluster.connectClient()) {
-            var opener = new AccountOpener(
-                    client.withTimeout(Duration.ofMinutes(1)),
-                    0,
-                    number -> "account " + number,
-                    new PrintWriter(Writer.nullWriter()));
-            var opening = new Operation();
-            for (int ledger = 0; ledger < population.getLedgerCount(); ledger++) {
-                for (int index = 0; index < population.getAccountCount(ledger); index++) {
-                    population.fillOpening(ledger, index, opening);
-                    opening.openingBalance = LOW_BALANCE;
-                    opener.addOpening(opening, opening.account);
-                }
-            }
-            opener.awaitResults();
+            openAccounts(client, population, _ -> LOW_BALANCE);
         }
+    }
+
+    /** Opens every account of population; chooseBalance maps the workload's opening balance. */
+    static void openAccounts(HexmoorClient client, Population population, LongUnaryOperator chooseBalance) {
+        var opener = new AccountOpener(
+                client.withTimeout(Duration.ofMinutes(1)),
+                0,
+                number -> "account " + number,
+                new PrintWriter(Writer.nullWriter()));
+        var opening = new Operation();
+        for (int ledger = 0; ledger < population.getLedgerCount(); ledger++) {
+            for (int index = 0; index < population.getAccountCount(ledger); index++) {
+                population.fillOpening(ledger, index, opening);
+                opening.openingBalance = chooseBalance.applyAsLong(opening.openingBalance);
+                opener.addOpening(opening, opening.account);
+            }
+        }
+        opener.awaitResults();
     }
 
     /** Returns transferCount new transfers of population's workload that match filter. */

@@ -22,6 +22,7 @@ final class FaultScenarios {
     static final String AVOIDING_GAP = "/avoiding/longest_gap_ms";
     static final int MAX_GAP_MILLIS = 1000;
 
+    private static final int MAX_SECOND_P99_MILLIS = 75;
     private static final int RECOVERY_SECONDS = 7;
     private static final int ZONE_RESTART_SECONDS = 20;
     private static final int BUSIEST_LEDGER = 0;
@@ -109,6 +110,22 @@ final class FaultScenarios {
         LoadReport report = run.awaitReport();
         printLine("%s", report.describeRun());
         context.checkAtMost("longest gap, ms", report.getValue("/longest_gap_ms"), MAX_GAP_MILLIS);
+        checkUndisturbed(report, 0, LEAD_SECONDS + ClusterConfig.ZONE_COUNT * ZONE_RESTART_SECONDS);
+    }
+
+    /** Pauses the busiest ledger's replicas and then a whole zone, and checks the seconds after each return. */
+    void resumePausedNodes() throws IOException, InterruptedException {
+        ScenarioCluster cluster = context.prepareCluster(Profile.DEFAULT);
+        List<NodeConfig> zone =
+                cluster.config.nodes().stream().filter(node -> node.zone() == 0).toList();
+        for (List<NodeConfig> nodes :
+                List.of(cluster.findReplicas(BUSIEST_LEDGER).subList(0, 3), zone)) {
+            int returnSecond = LEAD_SECONDS + faultSeconds;
+            checkUndisturbed(
+                    runFault(Workload.CLEARING, Fault.PAUSED, nodes),
+                    returnSecond + 1,
+                    returnSecond + RECOVERY_SECONDS);
+        }
     }
 
     void recoverReplica() throws IOException, InterruptedException {
@@ -193,6 +210,17 @@ final class FaultScenarios {
         LoadReport report = run.awaitReport();
         printLine("%s %s; %s", fault, nodes.stream().map(NodeConfig::id).toList(), report.describeRun());
         return report;
+    }
+
+    private void checkUndisturbed(LoadReport report, int fromSecond, int toSecond) {
+        context.checkAtMost(
+                "worst second's p99, ms",
+                report.summarizeTimeline("/p99_ms", fromSecond, toSecond).getMax(),
+                MAX_SECOND_P99_MILLIS);
+        context.checkAtMost(
+                "failed transfers",
+                report.summarizeTimeline("/failed", fromSecond, toSecond).getSum(),
+                0);
     }
 
     private void checkLatency(LoadReport report) {

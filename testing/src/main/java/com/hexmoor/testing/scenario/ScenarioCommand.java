@@ -32,9 +32,13 @@ public final class ScenarioCommand implements Callable<Integer> {
         LOW_BALANCES,
         LEADER_FAILURE,
         ROLLING_RESTART,
+        RETURNING_NODES,
         REPLICA_RECOVERY,
         CAPACITY,
         OVERLOAD,
+        BURST,
+        FX_BURST,
+        NOISY_MEMBER,
         SCHEDULING_RULES;
 
         @Override
@@ -77,6 +81,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         var faults = new FaultScenarios(context);
         var longRuns = new LongRunScenarios(context);
         var capacities = new CapacityScenarios(context);
+        var overloads = new OverloadScenarios(context);
         for (Scenario scenario : scenarios) {
             ScenarioContext.printLine("== %s", scenario);
             switch (scenario) {
@@ -89,9 +94,13 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case LOW_BALANCES -> faults.failWithLowBalances();
                 case LEADER_FAILURE -> faults.failLeader();
                 case ROLLING_RESTART -> faults.restartZones();
+                case RETURNING_NODES -> faults.resumePausedNodes();
                 case REPLICA_RECOVERY -> faults.recoverReplica();
                 case CAPACITY -> capacities.compareCapacities();
                 case OVERLOAD -> capacities.overloadCluster();
+                case BURST -> overloads.sendBurst(false);
+                case FX_BURST -> overloads.sendBurst(true);
+                case NOISY_MEMBER -> overloads.runNoisyMember();
                 case SCHEDULING_RULES -> capacities.compareSchedulingRules();
             }
         }

@@ -21,7 +21,8 @@ final class ScenarioOptions {
 
     @Option(
             names = "--duration",
-            description = "Seconds of a fault (30), of a capacity run (60), or of a long run and history (600).")
+            description =
+                    "Seconds of a burst (15), of a fault (30), of a capacity run (60), or of a long run and history (600).")
     @Nullable
     Integer durationSeconds;
 
@@ -41,7 +42,9 @@ final class ScenarioOptions {
     @Nullable
     Double roundTripMillis;
 
-    @Option(names = "--capacity", description = "For overload: the known capacity on clearing, instead of a search.")
+    @Option(
+            names = "--capacity",
+            description = "The known capacity, instead of a search; the bursts then find a cold cluster.")
     @Nullable
     Long capacity;
 
@@ -65,6 +68,14 @@ final class ScenarioOptions {
 
     @Option(names = "--directory", description = "Where to create the cluster's temporary directory.")
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIRECTORY",
+            description =
+                    "For the bursts and noisy-member: load this running test cluster instead, and do not verify it.")
+    @Nullable
+    Path clusterDirectory;
 
     @Option(names = "--keep", description = "Keep that directory, with its logs and bench reports.")
     boolean keepsDirectory;
