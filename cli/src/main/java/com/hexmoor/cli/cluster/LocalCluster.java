@@ -91,7 +91,7 @@ public final class LocalCluster {
 
     /** Starts the nodes that are not running, and waits until all are ready. */
     public void start() {
-        startNodes(List.copyOf(nodes.values()));
+        startNodes(listActiveNodes());
         waitUntilReady(Duration.ofSeconds(
                 120L + 20L * nodes.size() / Runtime.getRuntime().availableProcessors()));
     }
@@ -103,8 +103,21 @@ public final class LocalCluster {
 
     /** Throws, naming the cause, if a node exits or if one is not ready after timeout. */
     public void waitUntilReady(Duration timeout) {
+        waitUntilReady(listActiveNodes(), timeout);
+    }
+
+    void startNodeAndWait(String id, Duration timeout) {
+        startNode(id);
+        waitUntilReady(List.of(getNode(id)), timeout);
+    }
+
+    private List<LocalNode> listActiveNodes() {
+        return config.findActiveNodes().stream().map(node -> getNode(node.id())).toList();
+    }
+
+    private void waitUntilReady(List<LocalNode> selected, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        List<LocalNode> waiting = new ArrayList<>(nodes.values());
+        List<LocalNode> waiting = new ArrayList<>(selected);
         while (true) {
             waiting.removeIf(LocalCluster::isReady);
             if (waiting.isEmpty()) {
@@ -141,9 +154,17 @@ public final class LocalCluster {
 
     /** Stops every node, paused ones too, and returns how many were running. */
     public int stop() {
-        List<LocalNode> running = nodes.values().stream()
-                .filter(node -> node.findProcess().isPresent())
-                .toList();
+        return stopNodes(List.copyOf(nodes.values()));
+    }
+
+    /** Stops a node, which may have been removed. */
+    void stopNode(String id) {
+        stopNodes(List.of(Objects.requireNonNull(nodes.get(id))));
+    }
+
+    private int stopNodes(List<LocalNode> selected) {
+        List<LocalNode> running =
+                selected.stream().filter(node -> node.findProcess().isPresent()).toList();
         // Gateways go first, because they wait for the outcomes of their requests.
         Map<Boolean, List<LocalNode>> groups = running.stream()
                 .collect(Collectors.partitioningBy(node -> node.getConfig().role() == Role.GATEWAY));
@@ -157,7 +178,7 @@ public final class LocalCluster {
                 }
             }
         }
-        nodes.values().forEach(LocalNode::deletePidFile);
+        selected.forEach(LocalNode::deletePidFile);
         return running.size();
     }
 

@@ -30,6 +30,7 @@ public sealed interface Reply {
             case Nodes.KIND -> new Nodes(Lists.decode(in, () -> NodeInfo.decode(in)));
             case CreatedToken.KIND -> new CreatedToken(TokenInfo.decode(in), in.readString());
             case Tokens.KIND -> Tokens.decodeBody(in);
+            case CurrentLayout.KIND -> new CurrentLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown reply kind=" + kind);
         };
     }
@@ -122,6 +123,21 @@ public sealed interface Reply {
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position);
             Lists.encode(ledgers, out, total -> total.encode(out));
+        }
+    }
+
+    /** The committed layout, which is not the proposed one if another change came first. */
+    record CurrentLayout(byte[] layout) implements Reply {
+        private static final int KIND = 20;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSizedBytes(layout);
+        }
+
+        @Override
+        public String toString() {
+            return "CurrentLayout[length=" + layout.length + "]";
         }
     }
 

@@ -54,6 +54,7 @@ public sealed interface Request {
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
             case ListTokens.KIND -> new ListTokens();
             case RevokeToken.KIND -> new RevokeToken(in.readString());
+            case ChangeLayout.KIND -> new ChangeLayout(in.readSizedBytes());
             default -> throw new MalformedDataException("unknown request kind=" + kind);
         };
     }
@@ -200,6 +201,24 @@ public sealed interface Request {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND);
+        }
+    }
+
+    /**
+     * Proposes the next version of the cluster's layout, or nothing if layout is empty, and gets {@link
+     * Reply.CurrentLayout}. It needs an unscoped admin token. The encoding is private to the server and its commands.
+     */
+    record ChangeLayout(byte[] layout) implements Request {
+        private static final int KIND = 20;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSizedBytes(layout);
+        }
+
+        @Override
+        public String toString() {
+            return getClass().getSimpleName() + "[length=" + layout.length + "]";
         }
     }
 

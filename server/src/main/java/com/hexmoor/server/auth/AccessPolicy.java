@@ -83,7 +83,7 @@ public final class AccessPolicy {
                         ? null
                         : createForbidden("ledger " + ledgerCodes.get(list.ledger()) + " is outside the token's scope");
             case Request.ReadTotals _, Request.ReadLog _, Request.ListNodes _ -> checkUnscoped(token);
-            case Request.CreateToken _, Request.ListTokens _, Request.RevokeToken _ -> {
+            case Request.CreateToken _, Request.ListTokens _, Request.RevokeToken _, Request.ChangeLayout _ -> {
                 Reply.Failure refusal = checkRole(token, TokenRole.ADMIN);
                 yield refusal != null ? refusal : checkUnscoped(token);
             }

@@ -3,15 +3,10 @@ package com.hexmoor.server.auth;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.TokenRole;
-import org.jspecify.annotations.Nullable;
 
 /** A change of the token table. Commands are idempotent, so a gateway resends them after a failover. */
 public sealed interface TokenCommand {
     TokenTable applyTo(TokenTable table);
-
-    /** Returns the token that this command names in table. */
-    @Nullable
-    Token findToken(TokenTable table);
 
     void encode(ByteWriter out);
 
@@ -29,11 +24,6 @@ public sealed interface TokenCommand {
         }
 
         @Override
-        public @Nullable Token findToken(TokenTable table) {
-            return table.findByHash(hash);
-        }
-
-        @Override
         public void encode(ByteWriter out) {
             out.writeBoolean(true).writeString(hash).writeString(principal).writeByte(role.getWireValue());
             scope.encode(out);
@@ -44,11 +34,6 @@ public sealed interface TokenCommand {
         @Override
         public TokenTable applyTo(TokenTable table) {
             return table.revokeToken(id);
-        }
-
-        @Override
-        public @Nullable Token findToken(TokenTable table) {
-            return table.findById(id);
         }
 
         @Override

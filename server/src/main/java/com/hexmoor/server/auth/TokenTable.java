@@ -4,42 +4,52 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.TokenRole;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable version of the replicated tokens and principals. Revoked tokens stay in it, so that a late resend of
- * their creation cannot restore them.
+ * An immutable version of the replicated tokens and principals. The latest revoked tokens stay in it without their
+ * scopes, so that a late resend of their creation cannot restore them.
  */
 public final class TokenTable {
     public static final long SYSTEM_PRINCIPAL = 0;
     public static final long ADMIN_PRINCIPAL = 1;
     public static final long UNKNOWN_PRINCIPAL = -1;
+    public static final int RETAINED_REVOCATION_COUNT = 1024;
+    private static final List<String> FIRST_PRINCIPALS = List.of("system", "admin");
+    public static final TokenTable EMPTY = new TokenTable(List.of(), FIRST_PRINCIPALS, 0, 0);
 
-    public static final TokenTable EMPTY = new TokenTable(List.of());
+    /** In the order of their last change. */
+    private final Map<Long, Token> tokensById = new LinkedHashMap<>();
 
-    private final List<Token> tokens;
-    private final List<String> principalNames = new ArrayList<>(List.of("system", "admin"));
     private final Map<String, Token> tokensByHash = new HashMap<>();
+    private final List<String> principalNames;
+    private final long creationCount;
+    private final long revocationCount;
 
-    private final long version;
-
-    private TokenTable(List<Token> tokens) {
-        this.tokens = List.copyOf(tokens);
-        version = tokens.size() + tokens.stream().filter(Token::revoked).count();
+    private TokenTable(List<Token> tokens, List<String> principalNames, long creationCount, long revocationCount) {
+        this.principalNames = List.copyOf(principalNames);
+        this.creationCount = creationCount;
+        this.revocationCount = revocationCount;
+        long excessCount = tokens.stream().filter(TokenTable::isEvictable).count() - RETAINED_REVOCATION_COUNT;
         for (Token token : tokens) {
-            tokensByHash.put(token.hash(), token);
-            if (token.principalNumber() == principalNames.size()) {
-                principalNames.add(token.principal());
+            if (!isEvictable(token) || excessCount-- <= 0) {
+                tokensById.put(token.id(), token);
+                tokensByHash.put(token.hash(), token);
             }
         }
     }
 
-    /** Returns every token in id order, including the revoked ones. */
+    /** Returns the tokens in id order, including the retained revoked ones. */
     public List<Token> getTokens() {
-        return tokens;
+        return tokensById.values().stream()
+                .sorted(Comparator.comparingLong(Token::id))
+                .toList();
     }
 
     /** Returns the token whose secret has hash, or null if there is none or it is revoked. */
@@ -48,8 +58,25 @@ public final class TokenTable {
         return token == null || token.revoked() ? null : token;
     }
 
+    public @Nullable Token findByHash(String hash) {
+        return tokensByHash.get(hash);
+    }
+
     public @Nullable Token findById(long id) {
-        return id >= 1 && id <= tokens.size() ? tokens.get((int) id - 1) : null;
+        return tokensById.get(id);
+    }
+
+    public boolean isValid(long id) {
+        Token token = findById(id);
+        return token != null && !token.revoked();
+    }
+
+    /** Returns whether a valid token may administer tokens. */
+    public boolean hasAdministrator() {
+        return tokensById.values().stream()
+                .anyMatch(token -> !token.revoked()
+                        && token.role() == TokenRole.ADMIN
+                        && token.scope().isUnrestricted());
     }
 
     /** Returns the name of principalNumber, or null if this version of the table does not have it. */
@@ -66,11 +93,11 @@ public final class TokenTable {
 
     /** Returns the number of creations and revocations that the table reflects. */
     public long getVersion() {
-        return version;
+        return creationCount + revocationCount;
     }
 
-    public @Nullable Token findByHash(String hash) {
-        return tokensByHash.get(hash);
+    public long getRevocationCount() {
+        return revocationCount;
     }
 
     /** Returns the table with the new token, or this table if it already has hash. */
@@ -78,11 +105,13 @@ public final class TokenTable {
         if (tokensByHash.containsKey(hash)) {
             return this;
         }
-        long knownNumber = findPrincipalNumber(principal);
-        long principalNumber = knownNumber == UNKNOWN_PRINCIPAL ? principalNames.size() : knownNumber;
-        var changed = new ArrayList<>(tokens);
-        changed.add(new Token(tokens.size() + 1L, hash, principal, principalNumber, role, scope, false));
-        return new TokenTable(changed);
+        var names = new ArrayList<>(principalNames);
+        if (!names.contains(principal)) {
+            names.add(principal);
+        }
+        var tokens = new ArrayList<>(tokensById.values());
+        tokens.add(new Token(creationCount + 1, hash, principal, names.indexOf(principal), role, scope, false));
+        return new TokenTable(tokens, names, creationCount + 1, revocationCount);
     }
 
     /** Returns the table with id revoked, or this table if id is unknown or already revoked. */
@@ -91,30 +120,58 @@ public final class TokenTable {
         if (token == null || token.revoked()) {
             return this;
         }
-        var changed = new ArrayList<>(tokens);
-        changed.set(
-                (int) id - 1,
-                new Token(
-                        id,
-                        token.hash(),
-                        token.principal(),
-                        token.principalNumber(),
-                        token.role(),
-                        token.scope(),
-                        true));
-        return new TokenTable(changed);
+        var tokens = new ArrayList<>(tokensById.values());
+        tokens.removeIf(other -> other.id() == id);
+        tokens.add(createRevoked(token));
+        return new TokenTable(tokens, principalNames, creationCount, revocationCount + 1);
     }
 
-    public void encode(ByteWriter out) {
-        out.writeVarint(tokens.size());
-        tokens.forEach(token -> token.encode(out));
+    public ByteWriter encode(ByteWriter out) {
+        out.writeVarint(tokensById.size());
+        tokensById.values().forEach(token -> token.encode(out));
+        out.writeVarint(principalNames.size());
+        principalNames.forEach(out::writeString);
+        return out.writeVarint(creationCount).writeVarint(revocationCount);
     }
 
     public static TokenTable decode(ByteReader in) {
         var tokens = new ArrayList<Token>();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            tokens.add(Token.decode(in));
+            Token token = Token.decode(in);
+            tokens.add(token.revoked() ? createRevoked(token) : token);
         }
-        return new TokenTable(tokens);
+        if (in.hasRemaining()) {
+            return new TokenTable(
+                    tokens,
+                    Stream.generate(in::readString).limit(in.readCount()).toList(),
+                    in.readVarint(),
+                    in.readVarint());
+        }
+        // A snapshot of format version 1 ends here, and has every token ever created.
+        List<String> names = Stream.concat(
+                        FIRST_PRINCIPALS.stream(), tokens.stream().map(Token::principal))
+                .distinct()
+                .toList();
+        return new TokenTable(
+                tokens,
+                names,
+                tokens.size(),
+                tokens.stream().filter(Token::revoked).count());
+    }
+
+    private static Token createRevoked(Token token) {
+        return new Token(
+                token.id(),
+                token.hash(),
+                token.principal(),
+                token.principalNumber(),
+                token.role(),
+                Scope.UNRESTRICTED,
+                true);
+    }
+
+    /** A leader creates the token of admin_token_hash whenever the table lacks it, so any that may be one stays. */
+    private static boolean isEvictable(Token token) {
+        return token.revoked() && (token.principalNumber() != ADMIN_PRINCIPAL || token.role() != TokenRole.ADMIN);
     }
 }

@@ -53,7 +53,7 @@ public final class ClusterInitializer {
     /** Writes a new authority and a key for every node. Nodes with these keys refuse all earlier ones. */
     public static void createKeys(ClusterFiles files, ClusterConfig cluster) {
         CertificateAuthority authority = CertificateAuthority.create(files, cluster.clusterId());
-        cluster.nodes().parallelStream().forEach(authority::issueNodeKey);
+        cluster.findActiveNodes().parallelStream().forEach(authority::issueNodeKey);
     }
 
     /** Records the new address of a node, and issues its key. */
@@ -62,9 +62,19 @@ public final class ClusterInitializer {
         nodes.set(node.index(), node);
         ClusterConfig updated = cluster.withNodes(nodes);
         ClusterValidator.validate(updated);
+        issueNodeKey(files, cluster, node);
+        writeConfiguration(files, updated);
+    }
+
+    public static void issueNodeKey(ClusterFiles files, ClusterConfig cluster, NodeConfig node) {
         new CertificateAuthority(files, cluster.clusterId()).issueNodeKey(node);
+    }
+
+    /** Replaces cluster.toml and, if the gateways have changed, the endpoints in client.toml. */
+    public static void writeConfiguration(ClusterFiles files, ClusterConfig updated) throws IOException {
+        String previousEndpoints = formatEndpoints(ClusterToml.read(files.getClusterFile()));
         ClusterToml.write(files.getClusterFile(), updated);
-        if (node.role() == Role.GATEWAY && Files.exists(files.getClientFile())) {
+        if (!formatEndpoints(updated).equals(previousEndpoints) && Files.exists(files.getClientFile())) {
             String otherLines = ENDPOINT_LINES
                     .matcher(Files.readString(files.getClientFile()))
                     .replaceAll("");

@@ -3,6 +3,7 @@ package com.hexmoor.server.chunks;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.MessageType;
@@ -44,10 +45,10 @@ public final class CompactSender {
             }
         }
         if (literalOffset == 0) {
-            link.send(message);
+            MessageFragments.sendMessage(link, message);
         } else {
             writeLiteral(bytes, literalOffset, message.getLength());
-            link.send(out);
+            MessageFragments.sendMessage(link, out);
         }
     }
 

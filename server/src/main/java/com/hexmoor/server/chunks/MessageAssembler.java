@@ -24,7 +24,7 @@ public final class MessageAssembler {
     /** Bounds the queue of a link whose sender's replies are delayed. */
     private static final int MAX_QUEUED_MESSAGES = 4096;
 
-    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private final long maxQueuedBytes;
 
     private final NodeRuntime runtime;
     private final ChunkCache cache;
@@ -44,6 +44,7 @@ public final class MessageAssembler {
         this.runtime = runtime;
         this.cache = cache;
         this.receiver = receiver;
+        maxQueuedBytes = Math.clamp(runtime.getMemoryBytes() / 8, 4 << 20, 64 << 20);
         retainsUsedChunks = runtime.getSelf().role() == Role.SEQUENCER;
         runtime.registerMetric(
                 "hexmoor_chunk_fetches_total",
@@ -145,7 +146,7 @@ public final class MessageAssembler {
         ArrayDeque<PartialMessage> queue = queues.computeIfAbsent(link, _ -> new ArrayDeque<>());
         queue.add(message);
         if (queue.size() > MAX_QUEUED_MESSAGES
-                || queue.stream().mapToLong(PartialMessage::getByteCount).sum() > MAX_QUEUED_BYTES) {
+                || queue.stream().mapToLong(PartialMessage::getByteCount).sum() > maxQueuedBytes) {
             closeLink(link);
         } else {
             deliverCompleteMessages(link);

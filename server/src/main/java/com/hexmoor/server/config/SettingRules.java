@@ -56,6 +56,7 @@ final class SettingRules {
         addRange("gateway_max_client_queued_bytes", 1, MAX_LONG);
         addRange("gateway_max_buffered_bytes", 1, MAX_LONG);
 
+        addRange("restored_position", 0, MAX_LONG);
         addRange("election_timeout_millis", 5, MAX_INT);
         addRange("chunk_copy_min_bytes", 1, MAX_INT);
         addRange("batch_interval_micros", 0, MAX_INT);

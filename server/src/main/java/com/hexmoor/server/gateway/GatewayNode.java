@@ -15,6 +15,7 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -177,6 +178,11 @@ public final class GatewayNode implements Node {
         @Override
         public void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis) {
             tracker.onPlacement(sequenceNumber, firstPosition, timeMillis);
+        }
+
+        @Override
+        public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {
+            tracker.removeRevokedOperations(sequenceNumber, offsets);
         }
 
         @Override

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -163,6 +164,18 @@ final class OutcomeTracker {
                 outcome,
                 isDuplicate ? originalPosition : position,
                 isDuplicate ? originalTimeMillis : chunk.timeMillis);
+    }
+
+    /** Refuses the operations at offsets of an unplaced chunk, which is resent without them. */
+    void removeRevokedOperations(long sequenceNumber, BitSet offsets) {
+        TrackedChunk chunk = unplacedChunks.get(sequenceNumber);
+        if (chunk != null) {
+            var refusal = new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            offsets.stream()
+                    .filter(index -> chunk.getSubmission(index) != null)
+                    .forEach(index -> failEntry(chunk, index, refusal));
+            chunk.removeOperations(offsets);
+        }
     }
 
     /** Refuses the operations of the chunks after lastSentSequenceNumber, which the caller has discarded. */

@@ -136,13 +136,14 @@ final class RequestHandler {
             case Request.ReadLog read -> queries.readLog(call, read);
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);
+            case Request.ChangeLayout change -> tokens.changeLayout(call, change.layout());
             case Request.ListTokens _ -> tokens.listTokens(call);
             case Request.RevokeToken revoke -> tokens.revokeToken(call, revoke.tokenId());
         }
     }
 
     private Reply.Nodes listNodes() {
-        return new Reply.Nodes(runtime.getCluster().nodes().stream()
+        return new Reply.Nodes(runtime.getCluster().findActiveNodes().stream()
                 .map(node -> new Reply.NodeInfo(
                         node.id(),
                         node.role().name().toLowerCase(Locale.ROOT),

@@ -44,7 +44,11 @@ final class RequestValidator {
                         : checkLimit(read.limit(), FrameLimits.MAX_LOG_RECORDS);
             case Request.CreateToken create ->
                 findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
-            case Request.ReadPosition _, Request.ListNodes _, Request.ListTokens _, Request.RevokeToken _ -> null;
+            case Request.ReadPosition _,
+                    Request.ListNodes _,
+                    Request.ListTokens _,
+                    Request.RevokeToken _,
+                    Request.ChangeLayout _ -> null;
         };
     }
 

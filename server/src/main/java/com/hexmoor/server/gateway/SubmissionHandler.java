@@ -12,6 +12,7 @@ import com.hexmoor.server.auth.AccessPolicy;
 import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.sequencer.ChunkTokens;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -39,6 +40,7 @@ final class SubmissionHandler {
     private final Operation operation = new Operation();
     private final ByteReader item = new ByteReader();
     private final ByteWriter records = new ByteWriter();
+    private final ChunkTokens chunkTokens = new ChunkTokens();
     private final TrackedChunk.Builder openChunk = new TrackedChunk.Builder();
 
     /** The open chunk's operations, as pairs of an arrival time and a count. */
@@ -99,7 +101,7 @@ final class SubmissionHandler {
             RefusalCause cause = admission.checkOperation(connection, operation);
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
-                addRecord(submission, frame.nextItemIndex, token.principalNumber());
+                addRecord(submission, frame.nextItemIndex, token);
                 admittedCount++;
                 continue;
             }
@@ -174,9 +176,10 @@ final class SubmissionHandler {
     }
 
     /** Encodes the operation again, because the id check compares bytes and a client's need not be canonical. */
-    private void addRecord(Submission submission, int itemIndex, long principalNumber) {
+    private void addRecord(Submission submission, int itemIndex, Token token) {
+        chunkTokens.addOperation(token.id());
         int prefixOffset = SubmitFrame.startItem(records);
-        OperationCodec.encode(operation, records.writeVarint(principalNumber));
+        OperationCodec.encode(operation, records.writeVarint(token.principalNumber()));
         SubmitFrame.finishItem(records, prefixOffset);
         openChunk.addOperation(submission, itemIndex, operation);
         if (records.getLength() > fullChunkBytes) {
@@ -185,8 +188,7 @@ final class SubmissionHandler {
     }
 
     private void appendChunk() {
-        long sequenceNumber =
-                sequencer.appendChunk(openChunk.getOperationCount(), records.getArray(), 0, records.getLength());
+        long sequenceNumber = sequencer.appendChunk(chunkTokens, records.getArray(), 0, records.getLength());
         tracker.addChunk(openChunk.buildChunk(sequenceNumber));
         records.clear();
         admission.onChunkAppended();

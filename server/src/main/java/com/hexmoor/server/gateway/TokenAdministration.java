@@ -1,20 +1,24 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
-/** Creates, lists and revokes tokens for an authorized caller. */
+/** Changes the tokens and the layout for an authorized caller. */
 final class TokenAdministration {
     private static final Pattern TOKEN_ID = Pattern.compile("[0-9]{1,18}");
 
@@ -38,15 +42,16 @@ final class TokenAdministration {
 
     void createToken(PendingCall call, Request.CreateToken request) {
         String secret = TokenSecrets.createSecret(runtime.getRandom());
-        var scope = new Scope(request.scope());
+        String hash = TokenSecrets.hashSecret(secret);
+        var command = new TokenCommand.Create(hash, request.principal(), request.role(), new Scope(request.scope()));
         runWithCurrentTable(
                 call,
-                table -> sequencer.createToken(
-                        TokenSecrets.hashSecret(secret),
-                        request.principal(),
-                        request.role(),
-                        scope,
-                        token -> call.sendReply(new Reply.CreatedToken(describeToken(token), secret))));
+                _ -> runCommand(call, command, () -> {
+                    Token token = getTable().findByHash(hash);
+                    return token == null
+                            ? new Reply.Failure(ErrorCode.NOT_FOUND, "the new token has already been revoked")
+                            : new Reply.CreatedToken(describeToken(token), secret);
+                }));
     }
 
     void listTokens(PendingCall call) {
@@ -63,23 +68,44 @@ final class TokenAdministration {
             Token token = TOKEN_ID.matcher(tokenId).matches() ? table.findById(Long.parseLong(tokenId)) : null;
             if (token == null) {
                 call.sendFailure(ErrorCode.NOT_FOUND, "no token has that id");
-            } else if (isLastAdministrator(token, table)) {
-                String message = "token " + tokenId + " is the last unscoped admin token; create another first";
-                call.sendFailure(ErrorCode.INVALID_REQUEST, message);
             } else {
-                sequencer.revokeToken(
-                        token.id(), revoked -> call.sendReply(new Reply.Tokens(List.of(describeToken(token)))));
+                runCommand(
+                        call,
+                        new TokenCommand.Revoke(token.id()),
+                        () -> new Reply.Tokens(List.of(describeToken(token))));
             }
         });
     }
 
-    private static boolean isLastAdministrator(Token candidate, TokenTable table) {
-        return table.getTokens().stream()
-                .filter(token -> !token.revoked()
-                        && token.role() == TokenRole.ADMIN
-                        && token.scope().isUnrestricted())
-                .toList()
-                .equals(List.of(candidate));
+    void changeLayout(PendingCall call, byte[] proposal) {
+        Supplier<Reply> createReply =
+                () -> new Reply.CurrentLayout(runtime.getCluster().layout().toBytes());
+        if (proposal.length == 0) {
+            runWithCurrentTable(call, _ -> call.sendReply(createReply.get()));
+            return;
+        }
+        try {
+            Layout next = Layout.decode(new ByteReader(proposal));
+            runWithCurrentTable(
+                    call,
+                    _ -> sequencer.proposeLayout(
+                            call.getToken().id(),
+                            next,
+                            refusal -> call.sendReply(refusal == null ? createReply.get() : refusal)));
+        } catch (MalformedDataException e) {
+            call.sendFailure(ErrorCode.INVALID_REQUEST, "malformed layout: " + e.getMessage());
+        }
+    }
+
+    private void runCommand(PendingCall call, TokenCommand command, Supplier<Reply> createReply) {
+        sequencer.changeTokens(
+                call.getToken().id(),
+                command,
+                refusal -> call.sendReply(refusal == null ? createReply.get() : refusal));
+    }
+
+    private TokenTable getTable() {
+        return Objects.requireNonNull(sequencer.getTokenTable());
     }
 
     /**
@@ -87,7 +113,6 @@ final class TokenAdministration {
      * timeout, and a caller whose revocation this gateway had missed cannot create itself a new token.
      */
     private void runWithCurrentTable(PendingCall call, Consumer<TokenTable> action) {
-        positions.resolvePosition(
-                call, Request.LATEST, _ -> action.accept(Objects.requireNonNull(sequencer.getTokenTable())));
+        positions.resolvePosition(call, Request.LATEST, _ -> action.accept(getTable()));
     }
 }

@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class TrackedChunk {
     private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
     final long sequenceNumber;
-    final int operationCount;
+    int operationCount;
 
     /** No entry expires before this. */
     long earliestDeadlineNanos;
@@ -106,6 +107,19 @@ final class TrackedChunk {
         return submission;
     }
 
+    /** Removes answered operations from an unplaced chunk, so that the later ones take their offsets. */
+    void removeOperations(BitSet removedOffsets) {
+        operationCount = 0;
+        for (int index = removedOffsets.nextClearBit(0);
+                index < details.length;
+                index = removedOffsets.nextClearBit(index + 1)) {
+            submissions[operationCount] = submissions[index];
+            details[operationCount++] = details[index];
+        }
+        submissions = Arrays.copyOf(submissions, operationCount);
+        details = Arrays.copyOf(details, operationCount);
+    }
+
     /** Drops the answered entries if they are the majority. Indexes change. */
     void compactEntries() {
         if (unansweredCount * 2 >= details.length) {
@@ -138,10 +152,6 @@ final class TrackedChunk {
         private long[] details = new long[16];
         private int operationCount;
         private long earliestDeadlineNanos = Long.MAX_VALUE;
-
-        int getOperationCount() {
-            return operationCount;
-        }
 
         void addOperation(Submission submission, int itemIndex, Operation operation) {
             if (operationCount == details.length) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of one segment file, with the entries of it that are cached. */
 public final class Segment {
+    /** Every retained segment holds this much of its snapshot in memory, however large the state grows. */
+    private static final int MAX_SNAPSHOT_PREFIX_BYTES = 16 << 10;
+
     private final long firstIndex;
     private final byte[] snapshot;
     private final long commitIndexAtStart;
@@ -38,7 +41,9 @@ public final class Segment {
         commitIndexAtStart = startEntry.getCommitIndex();
         previousChecksum = startEntry.getPreviousChecksum();
         snapshot = Arrays.copyOfRange(
-                startEntry.bytes, startEntry.offset + LogEntry.HEADER_BYTES, startEntry.offset + startEntry.length);
+                startEntry.bytes,
+                startEntry.offset + LogEntry.HEADER_BYTES,
+                startEntry.offset + Math.min(startEntry.length, MAX_SNAPSHOT_PREFIX_BYTES));
     }
 
     /** Indexes, without caching them, a run of entries that begins with a SEGMENT_START. */
@@ -79,7 +84,7 @@ public final class Segment {
         return isSealed;
     }
 
-    /** Returns a new reader of the state machine's snapshot at the start of this segment. */
+    /** Returns a new reader of the first 16 KB of the state machine's snapshot at the start of this segment. */
     public ByteReader readSnapshot() {
         return new ByteReader(snapshot);
     }

@@ -26,7 +26,7 @@ public final class SegmentLog {
     public static final long NO_INDEX = -1;
     static final long UNKNOWN_TERM = -1;
 
-    /** A whole segment fits in one repair message. */
+    /** Recovery and repair hold a whole segment in memory. */
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
 
     private static final int MIN_SEGMENT_BYTES = 256;

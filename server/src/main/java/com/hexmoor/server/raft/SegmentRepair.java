@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ final class SegmentRepair {
                 state.getCommitIndex(),
                 Integer.MAX_VALUE,
                 SegmentRepair::encodeReply,
-                reply -> link.send(reply.orElseGet(() -> encodeReply(List.of()))));
+                reply -> MessageFragments.sendMessage(link, reply.orElseGet(() -> encodeReply(List.of()))));
     }
 
     void onSegment(Link link, ByteReader message) {

@@ -9,6 +9,8 @@ import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,6 +102,14 @@ final class BatchFeed {
                 subscription.sentPosition == NEWEST_BATCH
                         ? committedState.getPosition() - 1
                         : subscription.sentPosition);
+        if (subscription.sentPosition == NEWEST_BATCH && index == 1) {
+            // A restored log has no batch yet. An empty one tells the relay where it starts.
+            LogCursor start = committedState.getCursor();
+            new Batch(start, start, committedState.getTimeMillis(), List.of()).encode(startMessage());
+            subscription.link.send(out);
+            subscription.sentPosition = start.position();
+            return;
+        }
         List<LogEntry> cached = log.readCached(index, raft.getCommitIndex(), MAX_MESSAGE_BYTES);
         if (!cached.isEmpty()) {
             sendEntries(subscription, cached);

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.chunks.ChunkCopier;
@@ -11,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's chunks that the leader has not yet placed, in the order of their sequence numbers. */
@@ -18,7 +21,7 @@ final class ChunkQueue {
     private static final int MAX_CHUNKS_IN_FLIGHT = 512;
     private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
 
-    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, long appendNanos) {}
+    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, ChunkTokens tokens, long appendNanos) {}
 
     private final long session;
     private final ChunkCopier copier;
@@ -35,14 +38,15 @@ final class ChunkQueue {
         this.session = session;
     }
 
-    long appendChunk(int operationCount, byte[] records, int offset, int length, long nowNanos) {
+    long appendChunk(ChunkTokens tokens, byte[] records, int offset, int length, long nowNanos) {
+        int operationCount = tokens.getOperationCount();
         if (operationCount <= 0 || length > SequencerClient.MAX_CHUNK_BYTES) {
             throw new IllegalArgumentException(
                     "chunk has operationCount=" + operationCount + " and length=" + length + " (maximum 256 KiB)");
         }
         byte[] copy = Arrays.copyOfRange(records, offset, offset + length);
         var chunk = new Batch.Chunk(session, nextSequenceNumber, operationCount, copy, 0, length);
-        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), nowNanos));
+        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), tokens, nowNanos));
         unplacedBytes += length;
         return nextSequenceNumber++;
     }
@@ -87,6 +91,7 @@ final class ChunkQueue {
                             chunksInFlight.getFirst().chunk.sequenceNumber(),
                             chunksInFlight.getLast().ledgers,
                             copier.sendCopies(chunk, link.getPeer()),
+                            chunksInFlight.getLast().tokens.getTokenIds(),
                             chunk)
                     .encode(out.clear().writeByte(GatewayProtocol.APPEND_CHUNK));
             link.send(out);
@@ -104,6 +109,42 @@ final class ChunkQueue {
         unplacedBytes -= chunk.length();
         bytesInFlight -= wasInFlight ? chunk.length() : 0;
         return chunk;
+    }
+
+    /**
+     * Removes the records of revokedIds from the chunk with sequenceNumber, which no leader can sequence as it is, and
+     * returns their offsets. The rest keeps its number. The leader has dropped the later chunks, so all are resent.
+     */
+    BitSet removeRevokedOperations(long sequenceNumber, long[] revokedIds) {
+        requeueChunksInFlight();
+        var offsets = new BitSet();
+        // An emptied chunk can be skipped only at the head. A later one is refused again when it is resent.
+        if (chunksToSend.isEmpty() || chunksToSend.getFirst().chunk.sequenceNumber() != sequenceNumber) {
+            return offsets;
+        }
+        PendingChunk refused = chunksToSend.removeFirst();
+        Set<Long> revoked = Arrays.stream(revokedIds).boxed().collect(Collectors.toSet());
+        var in = new ByteReader(refused.chunk.bytes());
+        var records = new ByteWriter();
+        var tokens = new ChunkTokens();
+        long[] tokenIds = refused.tokens.expandRuns();
+        for (int offset = 0; offset < tokenIds.length; offset++) {
+            int start = in.getOffset();
+            in.skip(in.readCount());
+            if (revoked.contains(tokenIds[offset])) {
+                offsets.set(offset);
+            } else {
+                records.writeBytes(in.getArray(), start, in.getOffset() - start);
+                tokens.addOperation(tokenIds[offset]);
+            }
+        }
+        unplacedBytes += records.getLength() - refused.chunk.length();
+        if (!records.isEmpty()) {
+            var chunk = new Batch.Chunk(
+                    session, sequenceNumber, tokens.getOperationCount(), records.toByteArray(), 0, records.getLength());
+            chunksToSend.addFirst(new PendingChunk(chunk, findLedgers(chunk), tokens, refused.appendNanos));
+        }
+        return offsets;
     }
 
     private BitSet findLedgers(Batch.Chunk chunk) {

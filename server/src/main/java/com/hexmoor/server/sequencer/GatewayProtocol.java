@@ -29,11 +29,11 @@ final class GatewayProtocol {
     /** Leader to gateway: a {@link TokenTable}. */
     static final int TOKEN_TABLE = 26;
 
-    /** Gateway to leader: varint request id, then a {@link TokenCommand}. */
-    static final int TOKEN_COMMAND = 27;
+    /** Gateway to leader: varint request id, then an {@link AdminCommand}. */
+    static final int COMMAND = 27;
 
-    /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id. */
-    static final int TOKEN_COMMAND_DONE = 28;
+    /** Leader to gateway, after a TOKEN_TABLE that reflects the command: varint request id, and any refusal. */
+    static final int COMMAND_DONE = 28;
 
     /** Gateway to every sequencer: long gateway time, varint version of its token table. */
     static final int CHECK_TOKENS = 29;
@@ -43,6 +43,9 @@ final class GatewayProtocol {
      * of its token table, and the table if it is newer than the gateway's.
      */
     static final int TOKEN_VERSION = 30;
+
+    /** Leader to gateway: varint sequence number of a chunk, then the ids of its tokens whose revocation is committed. */
+    static final int CHUNK_REFUSED = 31;
 
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
 

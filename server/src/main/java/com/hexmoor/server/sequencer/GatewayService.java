@@ -3,12 +3,13 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.server.auth.TokenCommand;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.ChunkCopy;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -17,15 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The sequencer's side of {@link GatewayProtocol}. Requests die with the term; the gateway resends them. */
 final class GatewayService {
-    /** A request that waits for a heartbeat round, or for the commit of an index. */
-    private record PendingRequest(long requestId, long threshold) {}
+    /** A gateway with more unread gets no token table, nor the replies that must follow one. */
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+    private record PendingRead(long requestId, long round) {}
+
+    /** A reply that depends on the log through index, and so waits for its commit. */
+    private record PendingReply(ByteWriter message, long index) {}
 
     private static final class Gateway {
         final Link link;
         final long session;
         final ByteWriter placements = new ByteWriter();
-        final ArrayDeque<PendingRequest> reads = new ArrayDeque<>();
-        final ArrayDeque<PendingRequest> commands = new ArrayDeque<>();
+        final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
+        final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
 
         @Nullable
         TokenTable sentTokens;
@@ -58,7 +64,7 @@ final class GatewayService {
         proposer = newProposer;
         for (Gateway gateway : gateways.values()) {
             gateway.reads.clear();
-            gateway.commands.clear();
+            gateway.replies.clear();
             gateway.placements.clear();
             gateway.sentTokens = null;
             sendLeaderState(gateway);
@@ -90,10 +96,9 @@ final class GatewayService {
         switch (type) {
             case GatewayProtocol.APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
             case GatewayProtocol.READ_INDEX ->
-                gateway.reads.add(new PendingRequest(message.readVarint(), raft.requestRound()));
-            case GatewayProtocol.TOKEN_COMMAND ->
-                gateway.commands.add(new PendingRequest(
-                        message.readVarint(), proposer.appendTokenCommand(TokenCommand.decode(message))));
+                gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
+            case GatewayProtocol.COMMAND ->
+                onCommand(gateway, proposer, message.readVarint(), AdminCommand.decode(message));
             default -> throw new MalformedDataException("unknown gateway message type=" + type);
         }
     }
@@ -128,6 +133,9 @@ final class GatewayService {
                         out.clear().writeByte(GatewayProtocol.PLACEMENTS).writeBytes(gateway.placements));
                 gateway.placements.clear();
             }
+            if (gateway.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+                continue;
+            }
             // Until then the table could lack a revocation that an earlier leader committed.
             if (raft.hasCommittedInTerm()) {
                 sendTokenReplies(gateway);
@@ -150,12 +158,28 @@ final class GatewayService {
         if (placement != null) {
             placement.encode(gateway.placements);
         } else if (isAdmitting) {
-            currentProposer.offerChunk(submitted);
+            long[] revokedIds = currentProposer.offerChunk(submitted);
+            if (revokedIds.length > 0) {
+                var reply = new ByteWriter()
+                        .writeByte(GatewayProtocol.CHUNK_REFUSED)
+                        .writeVarint(submitted.chunk().sequenceNumber());
+                gateway.replies.add(new PendingReply(
+                        SubmittedChunk.encodeTokenIds(revokedIds, reply), currentProposer.getLastIndex()));
+            }
         }
     }
 
+    private static void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
+        var reply = new ByteWriter().writeByte(GatewayProtocol.COMMAND_DONE).writeVarint(requestId);
+        Reply.Failure refusal = currentProposer.executeCommand(command);
+        if (refusal != null) {
+            refusal.encodeBody(reply);
+        }
+        gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex()));
+    }
+
     private void answerTokenCheck(Link link, long checkNanos, long gatewayVersion) {
-        if (!raft.isCurrent()) {
+        if (!raft.isCurrent() || link.getQueuedBytes() > MAX_QUEUED_BYTES) {
             return;
         }
         TokenTable tokens = committedState.getTokens();
@@ -166,7 +190,7 @@ final class GatewayService {
         if (tokens.getVersion() > gatewayVersion) {
             tokens.encode(out);
         }
-        link.send(out);
+        MessageFragments.sendMessage(link, out);
     }
 
     private void sendLeaderState(Gateway gateway) {
@@ -179,18 +203,17 @@ final class GatewayService {
         TokenTable tokens = committedState.getTokens();
         if (!tokens.equals(gateway.sentTokens)) {
             gateway.sentTokens = tokens;
-            tokens.encode(out.clear().writeByte(GatewayProtocol.TOKEN_TABLE));
-            gateway.link.send(out);
+            MessageFragments.sendMessage(
+                    gateway.link, tokens.encode(out.clear().writeByte(GatewayProtocol.TOKEN_TABLE)));
         }
-        while (!gateway.commands.isEmpty() && gateway.commands.getFirst().threshold <= raft.getCommitIndex()) {
-            out.clear().writeByte(GatewayProtocol.TOKEN_COMMAND_DONE);
-            gateway.link.send(out.writeVarint(gateway.commands.removeFirst().requestId));
+        while (!gateway.replies.isEmpty() && gateway.replies.getFirst().index <= raft.getCommitIndex()) {
+            MessageFragments.sendMessage(gateway.link, gateway.replies.removeFirst().message);
         }
     }
 
     private void sendReadPosition(Gateway gateway) {
-        PendingRequest confirmed = null;
-        while (!gateway.reads.isEmpty() && raft.isRoundConfirmed(gateway.reads.getFirst().threshold)) {
+        PendingRead confirmed = null;
+        while (!gateway.reads.isEmpty() && raft.isRoundConfirmed(gateway.reads.getFirst().round)) {
             confirmed = gateway.reads.removeFirst();
         }
         if (confirmed != null) {

@@ -1,16 +1,18 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
 import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -23,43 +25,13 @@ final class LogRetention {
     /** Replicas report about once a second; before that, every gap looks needed. */
     private static final long FIRST_REPORTS_NANOS = 3_000_000_000L;
 
-    /** The replicas of one ledger and their latest reports. A rebuilt replica reports a lower position. */
-    private static final class LedgerProgress {
-        final List<NodeConfig> replicas;
-        final long[] durablePositions;
-        long majorityPosition;
-        long slowestPosition;
-        long fastestPosition;
-
-        /** The log has dropped records through this position that the slowest replica may not have. */
-        long unprotectedPosition;
-
-        LedgerProgress(List<NodeConfig> replicas) {
-            this.replicas = replicas;
-            durablePositions = new long[replicas.size()];
-        }
-
-        void report(int peer, long position) {
-            for (int slot = 0; slot < durablePositions.length; slot++) {
-                durablePositions[slot] = replicas.get(slot).index() == peer ? position : durablePositions[slot];
-            }
-            long[] members = IntStream.range(0, durablePositions.length)
-                    .filter(slot -> replicas.get(slot).role() == Role.LEDGER)
-                    .mapToLong(slot -> durablePositions[slot])
-                    .sorted()
-                    .toArray();
-            majorityPosition = members.length == 0 ? 0 : members[(members.length - 1) / 2];
-            slowestPosition = Arrays.stream(durablePositions).min().orElse(0);
-            fastestPosition = Arrays.stream(durablePositions).max().orElse(0);
-        }
-    }
-
+    private final NodeRuntime runtime;
     private final Raft raft;
     private final SegmentLog log;
-    private final List<String> ledgerCodes;
-    private final List<LedgerProgress> ledgers;
+    private final List<LedgerProgress> ledgers = new ArrayList<>();
     private final long maxLaggingBytes;
     private final long startNanos;
+    private long layoutVersion = -1;
     private long nextCheckNanos;
     private boolean hasRecovered;
     private long highestReportedPosition;
@@ -69,28 +41,26 @@ final class LogRetention {
     LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log) {
         this.raft = raft;
         this.log = log;
-        ledgerCodes = runtime.getCluster().ledgers();
-        ledgers = IntStream.range(0, ledgerCodes.size())
-                .mapToObj(ledger -> new LedgerProgress(runtime.getCluster().findReplicas(ledger)))
-                .toList();
+        this.runtime = runtime;
         maxLaggingBytes = runtime.getCluster().settings().getLong("log_lagging_bytes", 64L * log.getSegmentBytes());
         startNanos = runtime.getNanoTime();
     }
 
-    void onDurablePositions(int peer, ByteReader message) {
-        boolean isInformative = true;
+    void onDurablePositions(Link link, ByteReader message) {
+        updateLayout();
+        NodeConfig peer = runtime.getCluster().nodes().get(link.getPeer());
+        // A node that has no replica yet knows nothing about the log.
+        boolean isInformative = !(peer.role().hostsReplicas() && peer.ledgers().isEmpty());
         for (int remaining = message.readCount(); remaining > 0; remaining--) {
             int ledger = message.readVarintAsInt();
             long position = message.readVarint();
             // A restarted replica reports 0 until it has replayed its history.
             isInformative &= position > 0;
-            if (ledger < ledgers.size()) {
-                ledgers.get(ledger).report(peer, position);
-            }
+            ledgers.get(ledger).addReport(link.getPeer(), runtime.getPeerLayoutVersion(link), position);
         }
         hasInformativeReport |= isInformative;
         highestReportedPosition = ledgers.stream()
-                .mapToLong(progress -> progress.fastestPosition)
+                .mapToLong(LedgerProgress::getFastestPosition)
                 .max()
                 .orElse(0);
     }
@@ -105,8 +75,19 @@ final class LogRetention {
         return highestReportedPosition;
     }
 
+    /** On a leader that has committed in its term, passes onCompleted each move whose source may retire. */
+    void checkMoves(LogSummary summary, long nowNanos, Consumer<Layout.Move> onCompleted) {
+        updateLayout();
+        for (Layout.Move move : runtime.getCluster().layout().moves()) {
+            if (ledgers.get(move.ledger()).checkMoveCompleted(summary.getLastPosition(move.ledger()), nowNanos)) {
+                onCompleted.accept(move);
+            }
+        }
+    }
+
     /** Drops the segments that nobody needs, and requests the missing ones that a ledger does. */
     void checkSegments(long nowNanos) {
+        updateLayout();
         boolean isRecovering = !hasRecovered && raft.isTrusted();
         if (nowNanos >= nextCheckNanos || isRecovering) {
             nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
@@ -124,9 +105,12 @@ final class LogRetention {
     }
 
     void addProblems(List<String> problems, long nowNanos) {
+        updateLayout();
+        ledgers.forEach(progress ->
+                progress.addMoveProgress(problems, runtime.getCluster().layout()));
         List<String> unprotected = IntStream.range(0, ledgers.size())
-                .filter(ledger -> ledgers.get(ledger).slowestPosition < ledgers.get(ledger).unprotectedPosition)
-                .mapToObj(ledgerCodes::get)
+                .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < ledgers.get(ledger).unprotectedPosition)
+                .mapToObj(runtime.getCluster().ledgers()::get)
                 .toList();
         if (!unprotected.isEmpty()) {
             problems.add("The log no longer protects the slowest replica of " + String.join(", ", unprotected)
@@ -136,6 +120,17 @@ final class LogRetention {
             problems.add(
                     "The log lacks entries before index " + neededGaps.getLast().toIndex()
                             + " that a majority of some ledger's replicas has not reported durable; asking the peers.");
+        }
+    }
+
+    private void updateLayout() {
+        ClusterConfig cluster = runtime.getCluster();
+        if (cluster.layout().version() != layoutVersion) {
+            layoutVersion = cluster.layout().version();
+            while (ledgers.size() < cluster.ledgers().size()) {
+                ledgers.add(new LedgerProgress(ledgers.size()));
+            }
+            ledgers.forEach(progress -> progress.setCluster(cluster));
         }
     }
 
@@ -153,7 +148,7 @@ final class LogRetention {
                 continue;
             }
             int[] laggingLedgers = findLedgers(segment.getStartPosition(), end)
-                    .filter(ledger -> ledgers.get(ledger).slowestPosition < end.getLastPosition(ledger))
+                    .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < end.getLastPosition(ledger))
                     .toArray();
             laggingBytes += laggingLedgers.length == 0 ? 0 : Math.max(segment.getByteCount(), log.getSegmentBytes());
             if (laggingLedgers.length == 0 || laggingBytes > maxLaggingBytes || isDiskLow()) {
@@ -187,8 +182,8 @@ final class LogRetention {
     /** A ledger that this node's configuration does not list yet has no reports, so it keeps its segments. */
     private boolean isNeededByMajority(long startPosition, LogSummary end) {
         return findLedgers(startPosition, end)
-                .anyMatch(ledger ->
-                        ledger >= ledgers.size() || ledgers.get(ledger).majorityPosition < end.getLastPosition(ledger));
+                .anyMatch(ledger -> ledger >= ledgers.size()
+                        || ledgers.get(ledger).getMajorityPosition() < end.getLastPosition(ledger));
     }
 
     /** Returns the ledgers that have records after startPosition in the prefix that end describes. */

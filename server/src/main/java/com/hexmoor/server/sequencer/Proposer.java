@@ -3,10 +3,13 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
@@ -17,15 +20,19 @@ import com.hexmoor.server.wire.LogCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Creates the entries of one term's leader: batches, token commands and segment boundaries. */
+/** Creates the entries of one term's leader: batches, commands and segment boundaries. */
 final class Proposer {
     /** Bounds a segment's in-memory index when batches are tiny. */
     private static final int MAX_ENTRIES_PER_SEGMENT = 1 << 16;
+
+    private static final long[] NO_TOKENS = {};
 
     private final NodeRuntime runtime;
     private final Raft raft;
@@ -33,6 +40,7 @@ final class Proposer {
     private final long term;
     private final int maxBatchBytes;
     private final long batchIntervalNanos;
+    private final long maxTokenTableBytes;
 
     /** The state at the last index, including uncommitted entries. */
     private final SequencerState state;
@@ -50,6 +58,8 @@ final class Proposer {
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
         batchIntervalNanos = runtime.getCluster().settings().getLong("batch_interval_micros", 1000) * 1000;
+        // Every snapshot and every gateway holds the table, and each change sends all of it.
+        maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
         state = committedState.createCopy();
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
@@ -57,7 +67,9 @@ final class Proposer {
         appendEntry(SequencerState.NO_OP_ENTRY, state.getPosition(), LogEntry.createBuffer(0));
         String adminHash = runtime.getCluster().adminTokenHash();
         if (state.getTokens().findByHash(adminHash) == null) {
-            appendTokenCommand(new TokenCommand.Create(adminHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED));
+            ByteWriter buffer = LogEntry.createBuffer(256);
+            new TokenCommand.Create(adminHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED).encode(buffer);
+            appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
         }
         createMissingLedgers();
     }
@@ -66,25 +78,63 @@ final class Proposer {
         return term;
     }
 
-    /** Queues the chunk if it is its session's next one. Any other is already in the log, or will be resent. */
-    void offerChunk(SubmittedChunk submitted) {
+    long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    LogSummary getSummary() {
+        return state.getSummary();
+    }
+
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /**
+     * Queues the chunk if it is its session's next one; any other is already in the log, or will be resent. Returns the
+     * revoked tokens for which the next one is refused.
+     */
+    long[] offerChunk(SubmittedChunk submitted) {
         Batch.Chunk chunk = submitted.chunk();
         long lastNumber = Math.max(
                 lastPendingNumbers.getOrDefault(chunk.session(), 0L),
                 state.getSessions().getLastSequenceNumber(chunk.session()));
         if (chunk.sequenceNumber() == Math.max(lastNumber + 1, submitted.firstUnplaced())) {
+            TokenTable tokens = state.getTokens();
+            for (long tokenId : submitted.tokenIds()) {
+                if (!tokens.isValid(tokenId)) {
+                    return Arrays.stream(submitted.tokenIds())
+                            .filter(id -> !tokens.isValid(id))
+                            .distinct()
+                            .toArray();
+                }
+            }
             lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
             pendingChunks.add(submitted);
             pendingBytes += chunk.length();
         }
+        return NO_TOKENS;
     }
 
-    /** Returns the index of the command's entry. */
-    long appendTokenCommand(TokenCommand command) {
-        ByteWriter buffer = LogEntry.createBuffer(256);
-        command.encode(buffer);
-        appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
-        return log.getLastIndex();
+    /** Appends command unless it is obsolete, or returns its refusal. */
+    Reply.@Nullable Failure executeCommand(AdminCommand command) {
+        if (command.isObsolete(state.getTokens(), getLayout())) {
+            return null;
+        }
+        Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), maxTokenTableBytes);
+        if (refusal == null) {
+            appendCommand(command.entryType(), command.payload());
+        }
+        return refusal;
+    }
+
+    /** Retires the source of move, unless a change of the layout is still uncommitted. */
+    void finishMove(Layout.Move move) {
+        if (getLayout().version() == runtime.getCluster().layout().version()) {
+            appendCommand(
+                    SequencerState.LAYOUT_ENTRY,
+                    LayoutChanges.finishMove(getLayout(), move).toBytes());
+        }
     }
 
     /**
@@ -98,22 +148,45 @@ final class Proposer {
             if (nowNanos < dueNanos && pendingBytes < maxBatchBytes) {
                 return dueNanos;
             }
-            var chunks = new ArrayList<SubmittedChunk>();
-            for (long limit = pendingBytes - maxBatchBytes; !pendingChunks.isEmpty() && pendingBytes > limit; ) {
-                chunks.add(pendingChunks.removeFirst());
-                pendingBytes -= chunks.getLast().chunk().length();
-            }
-            appendBatch(chunks);
+            appendPendingBatch();
             lastBatchNanos = nowNanos;
         }
         lastPendingNumbers.clear();
         return Long.MAX_VALUE;
     }
 
+    /** The log has no layout before the first change, and may lack the latest after all sequencers lost data. */
+    private Layout getLayout() {
+        Layout logged = state.getLayout();
+        Layout adopted = runtime.getCluster().layout();
+        return logged != null && logged.version() >= adopted.version() ? logged : adopted;
+    }
+
+    private void appendCommand(int entryType, byte[] payload) {
+        // The pending chunks were checked against the tokens before this command.
+        while (!pendingChunks.isEmpty()) {
+            appendPendingBatch();
+        }
+        appendEntry(
+                entryType,
+                state.getPosition(),
+                LogEntry.createBuffer(payload.length).writeBytes(payload, 0, payload.length));
+        createMissingLedgers();
+    }
+
+    private void appendPendingBatch() {
+        var chunks = new ArrayList<SubmittedChunk>();
+        for (long limit = pendingBytes - maxBatchBytes; !pendingChunks.isEmpty() && pendingBytes > limit; ) {
+            chunks.add(pendingChunks.removeFirst());
+            pendingBytes -= chunks.getLast().chunk().length();
+        }
+        appendBatch(chunks);
+    }
+
     private void appendBatch(List<SubmittedChunk> chunks) {
         LogCursor start = state.getCursor();
         long timeMillis = Math.max(state.getTimeMillis(), raft.getEpochMillis());
-        long epoch = start.position() == 0 ? runtime.getRandom().nextLong() : 0;
+        long epoch = start.checksum() == 0 ? runtime.getRandom().nextLong() : 0;
         LogCursor end = BatchEntry.computeEnd(start, epoch, timeMillis, chunks);
         ByteWriter buffer = BatchEntry.encode(start, end, timeMillis, chunks);
         Segment segment = log.findLastSegment();
@@ -137,7 +210,7 @@ final class Proposer {
     }
 
     private void createMissingLedgers() {
-        List<String> codes = runtime.getCluster().ledgers();
+        List<String> codes = getLayout().ledgers();
         var records = new ByteWriter();
         var ledgers = new BitSet();
         var operation = new Operation();
@@ -157,7 +230,7 @@ final class Proposer {
         if (!ledgers.isEmpty()) {
             long number = state.getSessions().getLastSequenceNumber(0) + 1;
             var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
-            appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), chunk)));
+            appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), NO_TOKENS, chunk)));
         }
     }
 }

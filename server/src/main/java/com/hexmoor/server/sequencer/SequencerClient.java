@@ -3,12 +3,11 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
-import com.hexmoor.server.auth.Token;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.chunks.ChunkCopier;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -17,9 +16,9 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.MessageType;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +43,15 @@ public final class SequencerClient {
         /** Reports a committed chunk: once for each sequence number, in ascending order. */
         void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis);
 
+        /**
+         * Reports the offsets of operations that were removed from an unplaced chunk, because their tokens are revoked.
+         * The others close up; a chunk with none left is never placed.
+         */
+        void onOperationsRemoved(long sequenceNumber, BitSet offsets);
+
         /** Reports a new {@link #getTokenTable()}. */
         void onTokenTableChanged(TokenTable table);
     }
-
-    private record PendingCommand(TokenCommand command, Consumer<@Nullable Token> onCommitted) {}
 
     private final NodeRuntime runtime;
     private final long session;
@@ -67,9 +70,7 @@ public final class SequencerClient {
     private long lastLeaderMessageNanos;
     private long committedPosition;
 
-    private final TreeMap<Long, PendingCommand> commands = new TreeMap<>();
-    private long lastCommandId;
-    private long lastSentCommandId;
+    private final CommandQueue commands = new CommandQueue();
 
     /** session is a random non-zero number that identifies this gateway process. */
     public SequencerClient(NodeRuntime runtime, PeerLinks peerLinks, long session, Listener listener) {
@@ -115,9 +116,9 @@ public final class SequencerClient {
         return tokens.getConfirmedNanos();
     }
 
-    /** Queues a copy of operationCount records as the next chunk, and returns its sequence number. */
-    public long appendChunk(int operationCount, byte[] records, int offset, int length) {
-        return chunks.appendChunk(operationCount, records, offset, length, runtime.getNanoTime());
+    /** Queues a copy of the records as the next chunk, empties chunkTokens, and returns the sequence number. */
+    public long appendChunk(ChunkTokens chunkTokens, byte[] records, int offset, int length) {
+        return chunks.appendChunk(chunkTokens.takeCopy(), records, offset, length, runtime.getNanoTime());
     }
 
     /** Returns the highest sequence number ever sent. Higher ones have certainly not been sequenced. */
@@ -148,17 +149,19 @@ public final class SequencerClient {
         reads.addRequest(onPosition, runtime.getNanoTime());
     }
 
-    /** Creates a token, retrying across failovers. onCommitted runs once {@link #getTokenTable()} has it. */
-    public void createToken(String hash, String principal, TokenRole role, Scope scope, Consumer<Token> onCommitted) {
-        var command = new TokenCommand.Create(hash, principal, role, scope);
-        commands.put(
-                ++lastCommandId,
-                new PendingCommand(command, token -> onCommitted.accept(Objects.requireNonNull(token))));
+    /**
+     * Runs command, retrying across failovers. onDone receives the leader's refusal, or null once {@link
+     * #getTokenTable()} reflects the command.
+     */
+    public void changeTokens(long callerTokenId, TokenCommand command, Consumer<Reply.@Nullable Failure> onDone) {
+        var payload = new ByteWriter();
+        command.encode(payload);
+        addCommand(callerTokenId, SequencerState.TOKEN_ENTRY, payload.toByteArray(), onDone);
     }
 
-    /** Revokes a token, retrying across failovers. onCommitted receives the token, or null if id is unknown. */
-    public void revokeToken(long id, Consumer<@Nullable Token> onCommitted) {
-        commands.put(++lastCommandId, new PendingCommand(new TokenCommand.Revoke(id), onCommitted));
+    /** Proposes next. onDone receives the refusal, or null once this node has next or another layout of its version. */
+    public void proposeLayout(long callerTokenId, Layout next, Consumer<Reply.@Nullable Failure> onDone) {
+        addCommand(callerTokenId, SequencerState.LAYOUT_ENTRY, next.toBytes(), onDone);
     }
 
     /** Handles a message whose first byte, type, has already been read. */
@@ -179,7 +182,9 @@ public final class SequencerClient {
             case GatewayProtocol.PLACEMENTS -> onPlacements(message);
             case GatewayProtocol.READ_POSITION -> onReadPosition(message.readVarint(), message.readVarint());
             case GatewayProtocol.TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
-            case GatewayProtocol.TOKEN_COMMAND_DONE -> onCommandDone(message.readVarint());
+            case GatewayProtocol.COMMAND_DONE -> commands.onCommandDone(message);
+            case GatewayProtocol.CHUNK_REFUSED ->
+                onChunkRefused(message.readVarint(), SubmittedChunk.decodeTokenIds(message));
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
     }
@@ -198,7 +203,7 @@ public final class SequencerClient {
         if (admissionEpoch != 0) {
             chunks.sendChunks(link, out);
         }
-        sendCommands(link);
+        commands.sendCommands(link);
         boolean hasSentChunk = chunks.getLastSentSequenceNumber() > sentSequenceNumber;
         return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos, hasSentChunk));
     }
@@ -233,7 +238,7 @@ public final class SequencerClient {
         boolean isNewLeader = !isCurrent || term != leaderTerm;
         if (isNewLeader) {
             sendHello(link);
-            lastSentCommandId = 0;
+            commands.requeueCommands();
             reads.resendRequest();
         }
         if (isNewLeader || epoch != admissionEpoch) {
@@ -261,23 +266,17 @@ public final class SequencerClient {
         reads.completeRequests(requestId, position);
     }
 
-    private void sendCommands(Link link) {
-        if (lastSentCommandId == lastCommandId) {
-            return;
-        }
-        for (var entry : commands.tailMap(lastSentCommandId, false).entrySet()) {
-            out.clear().writeByte(GatewayProtocol.TOKEN_COMMAND).writeVarint(entry.getKey());
-            entry.getValue().command.encode(out);
-            link.send(out);
-        }
-        lastSentCommandId = lastCommandId;
+    private void addCommand(
+            long callerTokenId, int entryType, byte[] payload, Consumer<Reply.@Nullable Failure> onDone) {
+        long revocationCount =
+                Objects.requireNonNullElse(tokens.getTable(), TokenTable.EMPTY).getRevocationCount();
+        commands.addCommand(new AdminCommand(callerTokenId, revocationCount, entryType, payload), onDone);
     }
 
-    private void onCommandDone(long requestId) {
-        PendingCommand pending = commands.remove(requestId);
-        TokenTable tokenTable = tokens.getTable();
-        if (pending != null && tokenTable != null) {
-            pending.onCommitted.accept(pending.command.findToken(tokenTable));
+    private void onChunkRefused(long sequenceNumber, long[] revokedIds) {
+        BitSet offsets = chunks.removeRevokedOperations(sequenceNumber, revokedIds);
+        if (!offsets.isEmpty()) {
+            listener.onOperationsRemoved(sequenceNumber, offsets);
         }
     }
 }

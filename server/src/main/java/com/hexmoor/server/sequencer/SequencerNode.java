@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.chunks.MessageAssembler;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencer role: orders the gateways' chunks through Raft, and serves the committed log to relays and replicas. */
@@ -38,6 +40,7 @@ public final class SequencerNode implements Node {
     private final SliceService slices;
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
+    private final StateArchiver archiver;
     private final long maxUnwrittenBytes;
     /** The send time of each unanswered FETCH_LOG_END. */
     private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
@@ -50,7 +53,7 @@ public final class SequencerNode implements Node {
 
     public SequencerNode(NodeRuntime runtime) {
         this.runtime = runtime;
-        maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 4);
+        maxUnwrittenBytes = Math.min(128 << 20, runtime.getMemoryBytes() / 8);
         log = new SegmentLog(runtime);
         var chunkCache = new ChunkCache(runtime);
         compactSender = new CompactSender(runtime, chunkCache);
@@ -61,6 +64,7 @@ public final class SequencerNode implements Node {
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
+        archiver = new StateArchiver(runtime);
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
     }
 
@@ -84,7 +88,7 @@ public final class SequencerNode implements Node {
                 case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message.readVarint());
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
-                case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link.getPeer(), message);
+                case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
                 case MessageType.PING -> roundTrips.onPing(link, message);
@@ -106,12 +110,19 @@ public final class SequencerNode implements Node {
 
     @Override
     public long doWork(long nowNanos) {
-        raft.updateState();
+        // The first leader of a restored cluster needs its tokens.
+        if (log.getLastIndex() > 0 || archiver.loadInitialState() != null) {
+            raft.updateState();
+        }
         updateProposer();
         if (roundTrips.checkLeader(raft.hasHealthyQuorum(), committedState.getPosition(), nowNanos)) {
             raft.transferLeadership();
         }
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
+        if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
+            retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
+            archiver.uploadState(committedState.getTokens(), nowNanos);
+        }
         retention.checkSegments(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
@@ -133,6 +144,9 @@ public final class SequencerNode implements Node {
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
+        if (raft.isLeader() || log.getLastIndex() == 0) {
+            archiver.addProblems(problems);
+        }
         if (isLogBehindReplica()) {
             problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
                     + ", but the log ends at " + log.getLastPosition()
@@ -182,6 +196,16 @@ public final class SequencerNode implements Node {
     private void applyEntry(LogEntry entry) {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
+        Layout layout = committedState.getLayout();
+        if (layout != null) {
+            runtime.adoptLayout(layout);
+        }
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        if (committedState.getSummary().getLedgerCount() > ledgerCount) {
+            throw new IllegalStateException(
+                    "the log has " + committedState.getSummary().getLedgerCount() + " ledgers, but cluster.toml lists "
+                            + ledgerCount + "; a ledger cannot be removed");
+        }
     }
 
     private void sendAppend(Link link, ByteWriter message, List<LogEntry> entries) {
@@ -195,7 +219,9 @@ public final class SequencerNode implements Node {
             gateways.setProposer(null);
         }
         if (proposer == null && raft.isLeader()) {
-            proposer = new Proposer(runtime, raft, log, committedState);
+            SequencerState state =
+                    log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
+            proposer = new Proposer(runtime, raft, log, state);
             gateways.setProposer(proposer);
         }
     }
@@ -209,7 +235,9 @@ public final class SequencerNode implements Node {
             nextTransferNanos = nowNanos + TRANSFER_RETRY_NANOS;
             raft.transferLeadership();
         }
-        gateways.setAdmitting(hasSpace && raft.hasHealthyQuorum() && !isStopping && isLogVerified());
+        // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
+        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes;
+        gateways.setAdmitting(hasSpace && hasMemory && raft.hasHealthyQuorum() && !isStopping && isLogVerified());
         return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
     }
 }

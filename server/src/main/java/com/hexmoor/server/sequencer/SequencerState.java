@@ -5,16 +5,20 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
 final class SequencerState {
     static final int NO_OP_ENTRY = 3;
     static final int BATCH_ENTRY = 4;
     static final int TOKEN_ENTRY = 5;
+    static final int LAYOUT_ENTRY = 6;
 
     /** Receives the placement of each chunk of an applied batch. */
     @FunctionalInterface
@@ -26,7 +30,24 @@ final class SequencerState {
     private long timeMillis;
     private SessionTable sessions = new SessionTable();
     private TokenTable tokens = TokenTable.EMPTY;
+    private @Nullable Layout layout;
     private long lastIndex;
+
+    /** Returns the state before the first entry of a log that continues after position. */
+    static SequencerState createRestored(long position, int ledgerCount, TokenTable tokens) {
+        var state = new SequencerState();
+        var ledgers = new BitSet();
+        ledgers.set(0, ledgerCount);
+        state.summary.addBatch(new LogCursor(position, 0), ledgers);
+        state.tokens = tokens;
+        return state;
+    }
+
+    /** Returns the layout, or null before the log's first change of it. */
+    @Nullable
+    Layout getLayout() {
+        return layout;
+    }
 
     LogSummary getSummary() {
         return summary;
@@ -55,7 +76,7 @@ final class SequencerState {
     void applyEntry(LogEntry entry, PlacementListener listener) {
         switch (entry.getType()) {
             case LogEntry.SEGMENT_START -> {
-                if (entry.getIndex() != lastIndex + 1) {
+                if (entry.getIndex() != lastIndex + 1 || lastIndex == 0) {
                     restoreSnapshot(entry.readPayload());
                 }
             }
@@ -63,6 +84,7 @@ final class SequencerState {
             case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
+            case LAYOUT_ENTRY -> layout = Layout.decode(entry.readPayload());
             default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
         }
         lastIndex = entry.getIndex();
@@ -73,7 +95,7 @@ final class SequencerState {
         summary.encode(out);
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
-        return out;
+        return layout == null ? out : layout.encode(out);
     }
 
     SequencerState createCopy() {
@@ -88,6 +110,7 @@ final class SequencerState {
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);
         tokens = TokenTable.decode(in);
+        layout = in.hasRemaining() ? Layout.decode(in) : null;
     }
 
     private void applyBatch(BatchEntry entry, PlacementListener listener) {

@@ -7,6 +7,7 @@ import com.hexmoor.server.raft.Segment;
 import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
@@ -156,6 +157,6 @@ final class SliceService {
         if (status == Slice.STATUS_OK) {
             scan.slice.drainTo(scan.end, out);
         }
-        scan.link.send(out);
+        MessageFragments.sendMessage(scan.link, out);
     }
 }

@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.wire.Batch;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -11,12 +12,12 @@ import java.util.BitSet;
  * @param firstUnplaced the session's lowest sequence number whose placement the gateway has not seen
  * @param ledgers the ledgers that the records name, so that the leader need not read them
  * @param recipients the indexes of the other nodes that were sent a copy
+ * @param tokenIds the tokens that submitted the records, which the leader checks and does not log
  */
-record SubmittedChunk(long firstUnplaced, BitSet ledgers, BitSet recipients, Batch.Chunk chunk) {
+record SubmittedChunk(long firstUnplaced, BitSet ledgers, BitSet recipients, long[] tokenIds, Batch.Chunk chunk) {
     void encode(ByteWriter out) {
-        chunk.encode(out.writeVarint(firstUnplaced)
-                .writeSizedBytes(ledgers.toByteArray())
-                .writeSizedBytes(recipients.toByteArray()));
+        out.writeVarint(firstUnplaced).writeSizedBytes(ledgers.toByteArray()).writeSizedBytes(recipients.toByteArray());
+        chunk.encode(encodeTokenIds(tokenIds, out));
     }
 
     static SubmittedChunk decode(ByteReader in) {
@@ -24,6 +25,21 @@ record SubmittedChunk(long firstUnplaced, BitSet ledgers, BitSet recipients, Bat
                 in.readVarint(),
                 BitSet.valueOf(in.readSizedBytes()),
                 BitSet.valueOf(in.readSizedBytes()),
+                decodeTokenIds(in),
                 Batch.Chunk.decode(in));
+    }
+
+    static ByteWriter encodeTokenIds(long[] tokenIds, ByteWriter out) {
+        out.writeVarint(tokenIds.length);
+        for (long id : tokenIds) {
+            out.writeVarint(id);
+        }
+        return out;
+    }
+
+    static long[] decodeTokenIds(ByteReader in) {
+        var tokenIds = new long[in.readCount()];
+        Arrays.setAll(tokenIds, _ -> in.readVarint());
+        return tokenIds;
     }
 }

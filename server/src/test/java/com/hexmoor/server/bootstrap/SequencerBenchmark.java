@@ -16,6 +16,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.sequencer.ChunkTokens;
 import com.hexmoor.server.sequencer.SequencerClient;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.wire.MessageType;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -227,6 +229,9 @@ public final class SequencerBenchmark {
         }
 
         @Override
+        public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {}
+
+        @Override
         public void onTokenTableChanged(TokenTable table) {}
 
         private void onMessage(Link link, ByteReader message) {
@@ -237,7 +242,11 @@ public final class SequencerBenchmark {
             for (; nextChunkNanos <= nowNanos; nextChunkNanos += CHUNK_INTERVAL_NANOS) {
                 if (client.getUnplacedBytes() < 64 << 20) {
                     intendedNanos.add(nextChunkNanos);
-                    client.appendChunk(recordCount, records.getArray(), 0, records.getLength());
+                    var tokens = new ChunkTokens();
+                    for (int index = 0; index < recordCount; index++) {
+                        tokens.addOperation(1);
+                    }
+                    client.appendChunk(tokens, records.getArray(), 0, records.getLength());
                 }
             }
             return Math.min(nextChunkNanos, client.doWork(nowNanos));

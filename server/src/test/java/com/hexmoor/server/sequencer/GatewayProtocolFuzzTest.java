@@ -7,10 +7,13 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.Fuzzing;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,10 +26,14 @@ class GatewayProtocolFuzzTest {
                 1,
                 BitSet.valueOf(new long[] {5}),
                 BitSet.valueOf(new long[] {6}),
+                new long[] {1, 300},
                 new Batch.Chunk(7, 1, 1, new byte[4], 0, 4));
         return Stream.<Consumer<ByteWriter>>of(
                         out -> chunk.encode(out.writeByte(GatewayProtocol.APPEND_CHUNK)),
-                        out -> creation.encode(out.writeByte(GatewayProtocol.TOKEN_COMMAND)),
+                        out -> creation.encode(out.writeByte(SequencerState.TOKEN_ENTRY)),
+                        out -> SequencerGroup.createConfig(new UUID(1, 1), Map.of())
+                                .layout()
+                                .encode(out.writeByte(SequencerState.LAYOUT_ENTRY)),
                         out -> creation.applyTo(TokenTable.EMPTY).encode(out.writeByte(GatewayProtocol.TOKEN_TABLE)))
                 .flatMap(Fuzzing::listVariants);
     }
@@ -37,7 +44,8 @@ class GatewayProtocolFuzzTest {
         Fuzzing.checkDecoder(input, in -> {
             switch (in.readByte()) {
                 case GatewayProtocol.APPEND_CHUNK -> SubmittedChunk.decode(in);
-                case GatewayProtocol.TOKEN_COMMAND -> TokenCommand.decode(in);
+                case SequencerState.LAYOUT_ENTRY -> Layout.decode(in);
+                case SequencerState.TOKEN_ENTRY -> TokenCommand.decode(in);
                 case GatewayProtocol.TOKEN_TABLE -> TokenTable.decode(in);
                 default -> {}
             }

@@ -10,15 +10,18 @@ import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Elections, the restart rule, reads and tokens. All durations are on the simulated clock. */
@@ -200,17 +203,25 @@ class SequencerFailoverTest {
     @Test
     void replicatesTokensAcrossFailover() {
         var scope = new Scope(List.of(new ScopeRange(USD, 10, 20)));
-        var created = new ArrayList<Token>();
-        group.runOnGateway(0, gateway -> {
-            gateway.client.createToken("01", "desk", TokenRole.TRANSFER, scope, created::add);
-            gateway.client.createToken("02", "desk", TokenRole.READ, Scope.UNRESTRICTED, created::add);
-            gateway.client.revokeToken(1, _ -> {});
-        });
+        group.runOnGateway(
+                0,
+                gateway -> Stream.of(
+                                new TokenCommand.Create("01", "desk", TokenRole.TRANSFER, scope),
+                                new TokenCommand.Create("02", "desk", TokenRole.ADMIN, Scope.UNRESTRICTED),
+                                new TokenCommand.Revoke(1))
+                        .forEach(command -> gateway.client.changeTokens(
+                                1, command, refusal -> assertThat(refusal).isNull())));
         int leader = group.findLeader();
         group.scheduler.runFor(MILLISECOND);
         group.getMachine(leader).crash();
         group.start(leader);
-        group.commitChunks(USD, 30);
+        group.waitUntil(
+                "the second admin token exists",
+                () -> group.gateways.getFirst().client.getTokenTable().isValid(3));
+        for (int index = 0; index < 30; index++) {
+            group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, Collections.nCopies(5, 3L)));
+            group.waitUntilPlaced();
+        }
         group.waitUntilReady();
         // The next leader must not restore the revoked token of the configuration.
         group.getMachine(group.findLeader()).crash();
@@ -218,9 +229,9 @@ class SequencerFailoverTest {
 
         TokenTable table =
                 Objects.requireNonNull(group.gateways.getLast().client.getTokenTable());
-        assertThat(created.getFirst()).isEqualTo(new Token(2, "01", "desk", 2, TokenRole.TRANSFER, scope, false));
-        assertThat(table.getTokens()).hasSize(3).endsWith(created.getFirst(), created.getLast());
-        assertThat(created.getLast().principalNumber()).isEqualTo(2);
+        assertThat(table.findById(2)).isEqualTo(new Token(2, "01", "desk", 2, TokenRole.TRANSFER, scope, false));
+        assertThat(table.getTokens()).hasSize(3);
+        assertThat(table.findById(3).principalNumber()).isEqualTo(2);
         assertThat(table.findPrincipalName(2)).isEqualTo("desk");
         assertThat(table.findValidToken(SequencerGroup.ADMIN_HASH)).isNull();
     }

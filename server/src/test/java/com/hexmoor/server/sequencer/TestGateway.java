@@ -14,10 +14,14 @@ import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** A node around a {@link SequencerClient} that records what it sent and what was acknowledged. */
 final class TestGateway implements Node, SequencerClient.Listener {
+    static final long ADMIN_TOKEN_ID = 1;
+
     final long session;
     final SequencerClient client;
     final List<byte[]> chunks = new ArrayList<>();
@@ -30,16 +34,23 @@ final class TestGateway implements Node, SequencerClient.Listener {
 
     /** Appends a chunk of transferCount distinct transfers on ledger. */
     void appendTransfers(int ledger, int transferCount) {
+        appendTransfers(ledger, Collections.nCopies(transferCount, ADMIN_TOKEN_ID));
+    }
+
+    /** Appends a chunk with one transfer on ledger for each of tokenIds. */
+    void appendTransfers(int ledger, List<Long> tokenIds) {
+        var tokens = new ChunkTokens();
+        tokenIds.forEach(tokens::addOperation);
         var records = new ByteWriter();
         var operation = new Operation();
-        for (int index = 0; index < transferCount; index++) {
+        for (int index = 0; index < tokenIds.size(); index++) {
             operation.resetTransfer(session, chunks.size() * 10_000L + index);
             var record = new ByteWriter().writeVarint(TokenTable.ADMIN_PRINCIPAL);
             OperationCodec.encode(operation.addLeg(ledger, 1, -5).addLeg(ledger, 2, 5), record);
             records.writeVarint(record.getLength()).writeBytes(record);
         }
         chunks.add(records.toByteArray());
-        client.appendChunk(transferCount, records.getArray(), 0, records.getLength());
+        client.appendChunk(tokens, records.getArray(), 0, records.getLength());
     }
 
     boolean hasPlacedAll() {
@@ -54,6 +65,11 @@ final class TestGateway implements Node, SequencerClient.Listener {
     public void onChunkPlaced(long sequenceNumber, long firstPosition, long timeMillis) {
         assertThat(sequenceNumber).isEqualTo(placements.size() + 1);
         placements.add(new Placement(sequenceNumber, firstPosition, timeMillis));
+    }
+
+    @Override
+    public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {
+        throw new AssertionError("offsets=" + offsets + " were removed from chunk " + sequenceNumber);
     }
 
     @Override

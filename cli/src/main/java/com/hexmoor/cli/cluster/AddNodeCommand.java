@@ -1,0 +1,122 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.server.bootstrap.ClusterInitializer;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Adds a node to a running cluster. */
+@Command(
+        name = "add-node",
+        description = "Add a node, issue its key, and print its id and host. On a local cluster, also start it.")
+final class AddNodeCommand extends LayoutCommand {
+    @Option(names = "--role", required = true, paramLabel = "ROLE", description = "gateway, relay, ledger or standby.")
+    Role role = Role.LEDGER;
+
+    @Option(names = "--zone", required = true, paramLabel = "Z", description = "0, 1 or 2.")
+    int zone;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Its host name or address; required unless the cluster is local.")
+    @Nullable
+    String host;
+
+    @Option(names = "--id", paramLabel = "ID", description = "Its id (default: ROLE-NUMBER).")
+    @Nullable
+    String nodeId;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "Its first port (default: after those of the host's other nodes).")
+    @Nullable
+    Integer basePort;
+
+    @Override
+    protected void runCommand(HexmoorClient client) throws IOException {
+        ClusterFiles files = getFiles();
+        boolean isLocal =
+                ClusterToml.read(files.getClusterFile()).nodes().stream().allMatch(NodeConfig::isLoopback);
+        checkOption(isLocal || host != null, "--host is required, because the cluster has several machines");
+        NodeConfig node;
+        // Two commands must not choose the same id, and then overwrite each other's key.
+        try (var _ = LocalCluster.lockFile(files.directory().resolve(".add-node.lock"))) {
+            node = addNode(client, ClusterToml.read(files.getClusterFile()), isLocal);
+        }
+        getTextOutput().println(node.id() + " " + node.host());
+        if (isLocal) {
+            LocalCluster.open(files.directory()).startNodeAndWait(node.id(), getTimeout());
+        } else {
+            getDiagnostics()
+                    .println("give " + node.host() + " cluster.toml, ca.pem and keys/" + node.id()
+                            + ".pem, and start the node there");
+        }
+    }
+
+    private NodeConfig addNode(HexmoorClient client, ClusterConfig stored, boolean isLocal) throws IOException {
+        String chosenHost = Objects.requireNonNullElse(host, Topology.LOOPBACK_HOST);
+        Layout current = fetchLayout(client);
+        String id = nodeId != null ? nodeId : chooseId(current, stored.layout(), chosenHost);
+        int firstPort = basePort != null ? basePort : choosePort(current, chosenHost, isLocal);
+        UnaryOperator<Layout> change = layout -> LayoutChanges.addNode(layout, id, role, zone, chosenHost, firstPort);
+        NodeConfig node = change.apply(current).getNode(id);
+        checkOption(
+                node.isLoopback() == isLocal,
+                isLocal
+                        ? "--host must be a loopback address, because a local cluster listens on no other"
+                        : "--host must be an address that the other machines reach");
+        if (current.findNode(id).isEmpty() || !Files.exists(getFiles().getNodeKeyFile(id))) {
+            ClusterInitializer.issueNodeKey(getFiles(), stored, node);
+        }
+        return changeLayout(client, change).getNode(id);
+    }
+
+    /** Returns the id that an interrupted run added without saving it, or else an unused one. */
+    private String chooseId(Layout current, Layout stored, String chosenHost) {
+        Stream<String> unsavedIds = current.nodes().stream()
+                .skip(stored.nodes().size())
+                .filter(node -> node.role() == role
+                        && node.zone() == zone
+                        && node.host().equals(chosenHost)
+                        && !current.isRemoved(node.index()))
+                .map(NodeConfig::id)
+                .filter(id -> Files.exists(getFiles().getNodeKeyFile(id)));
+        long roleCount =
+                current.nodes().stream().filter(node -> node.role() == role).count();
+        Stream<String> unusedIds = LongStream.rangeClosed(
+                        roleCount, roleCount + current.nodes().size())
+                .mapToObj(number -> role.getName() + "-" + number)
+                .filter(id -> current.findNode(id).isEmpty());
+        return Stream.concat(unsavedIds, unusedIds).findFirst().orElseThrow();
+    }
+
+    private int choosePort(Layout current, String chosenHost, boolean isLocal) throws IOException {
+        if (isLocal) {
+            return PortAllocator.claimPorts(
+                    role == Role.GATEWAY ? 3 : 2, getFiles().directory().toRealPath());
+        }
+        return current.nodes().stream()
+                .filter(node -> node.host().equals(chosenHost))
+                .mapToInt(node -> Collections.max(node.getPorts()) + 1)
+                .max()
+                .orElse(current.nodes().getFirst().port());
+    }
+}

@@ -1,0 +1,133 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.config.LedgerLists;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.monitoring.ClusterStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Adds ledgers to a running cluster, and moves their replicas. */
+@Command(
+        name = "ledger",
+        description = "Add a ledger or move a replica while the cluster runs.",
+        subcommands = {LedgerCommand.Add.class, LedgerCommand.Move.class})
+public final class LedgerCommand {
+    @Command(name = "add", description = "Create a ledger with three replicas and a standby, and wait until it serves.")
+    static final class Add extends LayoutCommand {
+        @Parameters(paramLabel = "CODE", description = "3 to 12 letters and digits.")
+        String code = "";
+
+        @Option(
+                names = "--nodes",
+                split = ",",
+                paramLabel = "ID",
+                description = "The nodes to host it (default: the least loaded of each zone and of the standbys).")
+        List<String> nodeIds = new ArrayList<>();
+
+        @Override
+        protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
+            String ledger = LedgerLists.normalize(List.of(code)).getFirst();
+            boolean existed = fetchLayout(client).ledgers().contains(ledger);
+            Layout layout = changeLayout(client, current -> LayoutChanges.addLedger(current, ledger, nodeIds));
+            long deadlineNanos = System.nanoTime() + getTimeout().toNanos();
+            while (!isServed(StatusClient.fetchStatus(getFiles().directory()), ledger)) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new IllegalStateException("ledger " + ledger
+                            + " exists, but fewer than two of its replicas are ready; see hexmoor status");
+                }
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+            List<String> hostIds = layout.nodes().stream()
+                    .filter(node -> node.ledgers().contains(layout.ledgers().indexOf(ledger)))
+                    .map(NodeConfig::id)
+                    .toList();
+            getTextOutput()
+                    .println("ledger " + ledger + (existed ? " already exists on " : " was added on ")
+                            + String.join(", ", hostIds));
+        }
+
+        private static boolean isServed(ClusterStatus status, String ledger) {
+            long readyCount = status.nodes().stream()
+                    .filter(node -> node.role().equals(Role.LEDGER.getName()) && !hasProblemWith(node, ledger))
+                    .flatMap(node -> node.replicas().stream())
+                    .filter(replica -> replica.ledger().equals(ledger))
+                    .count();
+            return readyCount >= 2
+                    && status.nodes().stream()
+                            .noneMatch(
+                                    node -> node.role().equals(Role.GATEWAY.getName()) && hasProblemWith(node, ledger));
+        }
+
+        private static boolean hasProblemWith(ClusterStatus.NodeReport node, String ledger) {
+            return node.problems().stream()
+                    .anyMatch(Pattern.compile("\\b" + ledger + "\\b").asPredicate());
+        }
+    }
+
+    @Command(
+            name = "move",
+            description =
+                    "Move one replica, and wait until the old one has retired. Swap --from and --to to cancel a move.")
+    static final class Move extends LayoutCommand {
+        private static final int POLLS_PER_REPORT = 20;
+
+        @Parameters(paramLabel = "CODE", description = "The ledger.")
+        String code = "";
+
+        @Option(names = "--from", required = true, paramLabel = "NODE", description = "The node that has the replica.")
+        String sourceId = "";
+
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "NODE",
+                description = "A ledger node of the same zone, or another standby node.")
+        String targetId = "";
+
+        @Option(names = "--no-wait", description = "Return once the move has started; status shows its progress.")
+        boolean returnsAtOnce;
+
+        @Override
+        protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
+            String ledgerCode = LedgerLists.normalize(List.of(code)).getFirst();
+            Layout layout =
+                    changeLayout(client, current -> LayoutChanges.moveReplica(current, ledgerCode, sourceId, targetId));
+            int ledger = layout.ledgers().indexOf(ledgerCode);
+            int target = layout.getNode(targetId).index();
+            for (int pollCount = 1; layout.isMoveTarget(target, ledger); pollCount++) {
+                if (returnsAtOnce) {
+                    getTextOutput().println(ledgerCode + " is moving from " + sourceId + " to " + targetId);
+                    return;
+                }
+                if (pollCount % POLLS_PER_REPORT == 0) {
+                    printProgress(ledgerCode);
+                }
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+                layout = fetchLayout(client);
+            }
+            if (!layout.nodes().get(target).ledgers().contains(ledger)) {
+                throw new IllegalStateException("the move of " + ledgerCode + " to " + targetId + " was cancelled");
+            }
+            getTextOutput().println(ledgerCode + " is on " + targetId + " instead of " + sourceId);
+        }
+
+        private void printProgress(String ledgerCode) {
+            for (ClusterStatus.NodeReport node :
+                    StatusClient.fetchStatus(getFiles().directory()).nodes()) {
+                node.problems().stream()
+                        .filter(problem ->
+                                node.id().equals(targetId) || (node.leader() && problem.startsWith(ledgerCode + " ")))
+                        .forEach(problem -> getDiagnostics().println(node.id() + ": " + problem));
+            }
+        }
+    }
+}

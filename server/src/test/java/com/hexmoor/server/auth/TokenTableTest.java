@@ -1,0 +1,49 @@
+package com.hexmoor.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.protocol.frame.TokenRole;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class TokenTableTest {
+    private static final Scope SCOPE = new Scope(Collections.nCopies(100, new ScopeRange(0, 1L << 62, 1L << 62)));
+
+    @Test
+    void rotationsDoNotGrowTheTable() {
+        TokenTable table = TokenTable.EMPTY
+                .addToken("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                .revokeToken(1);
+        for (int id = 2; id <= 1500; id++) {
+            table = table.addToken("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE)
+                    .revokeToken(id);
+        }
+        byte[] bytes = table.encode(new ByteWriter()).toByteArray();
+        TokenTable decoded = TokenTable.decode(new ByteReader(bytes)).addToken("next", "early", TokenRole.READ, SCOPE);
+
+        assertThat(bytes.length).isLessThan(32 * TokenTable.RETAINED_REVOCATION_COUNT);
+        assertThat(decoded.findByHash("hash2")).isNull();
+        assertThat(decoded.findByHash("first").revoked()).isTrue();
+        assertThat(decoded.findValidToken("next"))
+                .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false));
+        assertThat(decoded.getVersion()).isEqualTo(3001);
+    }
+
+    @Test
+    void tableOfFormatVersion1LosesItsRevokedScopes() {
+        var out = new ByteWriter().writeVarint(2000);
+        for (int id = 1; id <= 2000; id++) {
+            new Token(id, "hash" + id, "member" + id % 2, 3 - id % 2, TokenRole.READ, SCOPE, id < 2000).encode(out);
+        }
+        TokenTable table = TokenTable.decode(new ByteReader(out.toByteArray()));
+
+        assertThat(table.encode(new ByteWriter()).getLength()).isLessThan(out.getLength() / 100);
+        assertThat(table.findValidToken("hash2000").scope()).isEqualTo(SCOPE);
+        assertThat(table.findValidToken("hash1999")).isNull();
+        assertThat(table.findPrincipalName(3)).isEqualTo("member0");
+        assertThat(table.getVersion()).isEqualTo(3999);
+    }
+}

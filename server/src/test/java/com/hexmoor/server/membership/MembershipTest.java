@@ -1,0 +1,103 @@
+package com.hexmoor.server.membership;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.ScriptedNode;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipTest {
+    private static final ClusterConfig CONFIG = createConfig("USD", "EUR");
+    private static final Layout GROWN = LayoutChanges.addLedger(CONFIG.layout(), "CHF", List.of());
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, CONFIG);
+
+    /** The receiver's ledger count at each delivery. */
+    private final List<Integer> deliveries = new ArrayList<>();
+
+    @Test
+    void layoutArrivesBeforeTheMessagesThatFollowItAndSurvivesRestart() {
+        List.of(0, 1, 2).forEach(this::startNode);
+        getProcess(0).adoptLayout(GROWN);
+        sendMessage(0, 1);
+        cluster.getMachine(1).losePower();
+        startNode(1);
+        sendMessage(1, 2);
+
+        assertThat(deliveries).containsExactly(3, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeWithEditedFileIsRefusedWithTheReason(boolean hasClusterChanged) {
+        cluster.getMachine(1).setFileConfig(createConfig("USD", "EUR", "GBP", "JPY"));
+        List.of(0, 1).forEach(this::startNode);
+        if (hasClusterChanged) {
+            getProcess(0).adoptLayout(GROWN);
+        }
+        sendMessage(1, 0);
+        sendMessage(0, 1);
+
+        assertThat(deliveries).isEmpty();
+        assertThat(cluster.getMachine(0).getStatus().problems())
+                .singleElement()
+                .asString()
+                .contains("sequencer-1", "cluster.toml differs", "4 ledgers");
+        assertThat(cluster.getLogEvents()).extracting(LogEvent::name).contains("link_refused");
+    }
+
+    @Test
+    void removedNodeIsIgnoredAndStops() {
+        int gateway = CONFIG.getNode("gateway-1").index();
+        List.of(0, gateway).forEach(this::startNode);
+        getProcess(0).adoptLayout(LayoutChanges.removeNode(CONFIG.layout(), "gateway-1"));
+        sendMessage(gateway, 0);
+
+        assertThat(deliveries).isEmpty();
+        assertThat(cluster.getMachine(gateway).getProcess()).isNull();
+    }
+
+    @Test
+    void linkUsesTheNewestCommonProtocolVersion() {
+        var older = new Greeting(2, 3, 0, 0, 1, 1);
+        var newer = new Greeting(3, 4, 0, 0, 1, 1);
+        assertThat(newer.findConflict(older)).isNull();
+        assertThat(List.of(newer.negotiateProtocol(older), older.negotiateProtocol(newer)))
+                .containsOnly(3);
+        assertThat(new Greeting(4, 5, 0, 0, 1, 1).findConflict(older)).contains("versions 2 to 3", "4 to 5");
+    }
+
+    private static ClusterConfig createConfig(String... ledgers) {
+        return new Topology(List.of(ledgers), 1, 2, 0).createCluster(new UUID(0, 1), "", new Settings(Map.of()));
+    }
+
+    private void startNode(int nodeIndex) {
+        cluster.getMachine(nodeIndex)
+                .start(runtime -> new ScriptedNode(
+                        (_, _) -> deliveries.add(runtime.getCluster().ledgers().size())));
+    }
+
+    private SimulatedProcess getProcess(int nodeIndex) {
+        return cluster.getMachine(nodeIndex).getRunningProcess();
+    }
+
+    private void sendMessage(int sender, int receiver) {
+        getProcess(sender).connect(receiver).send(new ByteWriter().writeByte(1));
+        cluster.getScheduler().runFor(SECOND);
+    }
+}
