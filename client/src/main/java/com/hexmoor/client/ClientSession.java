@@ -43,6 +43,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
 
     private volatile LedgerCodes ledgers = new LedgerCodes(List.of());
+    private volatile String principal = "";
     private volatile long highestPosition;
     private long nowNanos;
     private long connectedNanos;
@@ -68,6 +69,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     CompletableFuture<Void> getFirstConnection() {
         return firstConnection;
+    }
+
+    String getPrincipal() {
+        return principal;
     }
 
     LedgerCodes getLedgers() {
@@ -140,6 +145,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     @Override
     public void onConnected(Welcome welcome) {
         nowNanos = clock.getAsLong();
+        principal = welcome.principal();
         connectedNanos = nowNanos;
         progressNanos = nowNanos;
         isSequencerUnreachable = false;

@@ -103,6 +103,11 @@ public final class HexmoorClient implements AutoCloseable {
         return new HexmoorClient(dispatcher, options.withTimeout(timeout));
     }
 
+    /** Returns the owner of this client's token. */
+    public String getPrincipal() {
+        return dispatcher.getSession().getPrincipal();
+    }
+
     public LedgerCodes getLedgers() {
         return dispatcher.getSession().getLedgers();
     }

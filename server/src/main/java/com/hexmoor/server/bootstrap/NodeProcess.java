@@ -9,8 +9,8 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.http.FairExecutor;
 import com.hexmoor.server.http.HttpApi;
-import com.hexmoor.server.http.HttpBodyAggregator;
 import com.hexmoor.server.http.HttpConnection;
 import com.hexmoor.server.http.HttpRoutes;
 import com.hexmoor.server.membership.Membership;
@@ -26,7 +26,9 @@ import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.disk.DataDirectory;
 import com.hexmoor.server.process.metrics.MetricRegistry;
 import com.hexmoor.server.process.metrics.ProcessMetrics;
+import com.hexmoor.server.process.net.BufferBudget;
 import com.hexmoor.server.process.net.ClientConnector;
+import com.hexmoor.server.process.net.ConnectionTable;
 import com.hexmoor.server.process.net.InProcessLink;
 import com.hexmoor.server.process.net.LinkPurpose;
 import com.hexmoor.server.process.net.ManagedLink;
@@ -50,7 +52,6 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -161,17 +162,18 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
         Settings settings = cluster.settings();
         boolean isGateway = self.role() == Role.GATEWAY;
-        var connections = new Semaphore(isGateway ? getMaxClientConnections() : 256);
+        var connections = new ConnectionTable(isGateway ? getMaxClientConnections() : 256);
         int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
-        var budget = new Semaphore(
+        var jsonWorkers = new FairExecutor(Runtime.getRuntime().availableProcessors());
+        var budget = new BufferBudget(
                 settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
         transport.listenForHttp(connections, channel -> {
             HttpRoutes routes = routesByThread.computeIfAbsent(
                     channel.eventLoop(),
                     eventLoop -> operations.createRoutes(
-                            isGateway ? new HttpApi(connector, eventLoop) : HttpRoutes.NOT_FOUND));
-            HttpConnection.install(channel, new HttpBodyAggregator(maxBodyBytes, budget), routes, log);
+                            isGateway ? new HttpApi(connector, eventLoop, jsonWorkers) : HttpRoutes.NOT_FOUND));
+            HttpConnection.install(channel, routes, budget, maxBodyBytes, log);
         });
         if (isGateway) {
             transport.listenForClients(connections, budget, this);

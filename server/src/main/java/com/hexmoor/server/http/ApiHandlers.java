@@ -8,7 +8,10 @@ import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.client.ReplyMapper;
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.json.OperationJson;
 import com.hexmoor.protocol.json.ParsedOperation;
@@ -37,15 +40,23 @@ import java.util.concurrent.CompletableFuture;
 final class ApiHandlers {
     static final List<Route> ROUTES = List.of(
             new Route(
-                    POST, "/v1/transfers", request -> submitAll(request, OperationJson.parseTransfers(request.body()))),
-            new Route(POST, "/v1/accounts", request -> submitAll(request, OperationJson.parseOpenings(request.body()))),
-            new Route(POST, "/v1/balances", ApiHandlers::readBalances),
+                    POST,
+                    "/v1/transfers",
+                    request -> request.handleBody(body -> submitAll(request, OperationJson.parseTransfers(body)))),
+            new Route(
+                    POST,
+                    "/v1/accounts",
+                    request -> request.handleBody(body -> submitAll(request, OperationJson.parseOpenings(body)))),
+            new Route(POST, "/v1/balances", request -> request.handleBody(body -> readBalances(request, body))),
             new Route(GET, "/v1/ledgers", ApiHandlers::listLedgers),
             new Route(GET, "/v1/ledgers/{ledger}", ApiHandlers::readLedger),
             new Route(GET, "/v1/ledgers/{ledger}/transfers/{id}", ApiHandlers::lookupTransfer, "principal"),
             new Route(GET, "/v1/ledgers/{ledger}/accounts", ApiHandlers::listAccounts, "position", "cursor", "limit"),
             new Route(GET, "/v1/ledgers/{ledger}/accounts/{account}", ApiHandlers::readAccount, "min_position"),
-            new Route(PATCH, "/v1/ledgers/{ledger}/accounts/{account}", ApiHandlers::updateAccount),
+            new Route(
+                    PATCH,
+                    "/v1/ledgers/{ledger}/accounts/{account}",
+                    request -> request.handleBody(body -> updateAccount(request, body))),
             new Route(
                     GET,
                     "/v1/ledgers/{ledger}/accounts/{account}/entries",
@@ -55,7 +66,7 @@ final class ApiHandlers {
                     "cursor",
                     "limit"),
             new Route(GET, "/v1/log", ApiHandlers::readLog, "from", "limit"),
-            new Route(POST, "/v1/tokens", ApiHandlers::createToken),
+            new Route(POST, "/v1/tokens", request -> request.handleBody(body -> createToken(request, body))),
             new Route(GET, "/v1/tokens", ApiHandlers::listTokens),
             new Route(DELETE, "/v1/tokens/{id}", ApiHandlers::revokeToken),
             new Route(GET, "/openapi.json", _ -> readOpenApi()));
@@ -72,7 +83,7 @@ final class ApiHandlers {
                 operations.add(valid.operation());
             }
         }
-        return respondWithFields(request.client().submitAll(operations), (json, results) -> {
+        return request.respondWithElements(elements.size(), request.client().submitAll(operations), (json, results) -> {
             Iterator<Result> submitted = results.iterator();
             json.writeArrayField(
                     "results",
@@ -82,15 +93,17 @@ final class ApiHandlers {
         });
     }
 
-    private static CompletableFuture<FullHttpResponse> updateAccount(ApiRequest request) {
-        var update = OperationJson.parseUpdate(request.body(), request.getLedger(), request.getAccount());
+    private static CompletableFuture<FullHttpResponse> updateAccount(ApiRequest request, byte[] body) {
+        var update = OperationJson.parseUpdate(body, request.getLedger(), request.getAccount());
         return respondWithValue(request.client().submit(update), JsonOutput::writeResult);
     }
 
-    private static CompletableFuture<FullHttpResponse> readBalances(ApiRequest request) {
-        RequestJson.BalancesRequest read = RequestJson.parseBalancesRequest(request.body());
-        return respondWithFields(
-                request.client().readBalances(read.accounts(), read.minPosition()), (json, balances) -> {
+    private static CompletableFuture<FullHttpResponse> readBalances(ApiRequest request, byte[] body) {
+        RequestJson.BalancesRequest read = RequestJson.parseBalancesRequest(body);
+        return request.respondWithElements(
+                read.accounts().size(),
+                request.client().readBalances(read.accounts(), read.minPosition()),
+                (json, balances) -> {
                     json.writeLongField("position", balances.position());
                     var accounts = balances.accounts().iterator();
                     json.writeArrayField("balances", read.accounts(), (_, key) -> {
@@ -141,8 +154,8 @@ final class ApiHandlers {
                 request.findTime("from"),
                 request.findTime("to"),
                 request.findString("cursor"),
-                getLimit(request));
-        return respondWithFields(request.client().readStatement(query), (json, page) -> {
+                reservePage(request));
+        return request.respondWithElements(query.limit(), request.client().readStatement(query), (json, page) -> {
             json.writeLongField("position", page.position());
             json.writeArrayField("entries", page.entries(), JsonOutput::writeStatementEntry);
             json.writeOptionalField("next_cursor", page.nextCursor());
@@ -162,8 +175,9 @@ final class ApiHandlers {
             position = ApiRequest.parseLong("the cursor's position", parts[0], 0, Long.MAX_VALUE);
             firstAccount = ApiRequest.parseLong("the cursor's account", parts[1], 0, Long.MAX_VALUE);
         }
-        var call = request.client().listAccounts(request.getLedger(), position, firstAccount, getLimit(request));
-        return respondWithFields(call, (json, page) -> {
+        int limit = reservePage(request);
+        var call = request.client().listAccounts(request.getLedger(), position, firstAccount, limit);
+        return request.respondWithElements(limit, call, (json, page) -> {
             json.writeLongField("position", page.position());
             json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
             json.writeOptionalField(
@@ -184,20 +198,25 @@ final class ApiHandlers {
 
     private static CompletableFuture<FullHttpResponse> readLog(ApiRequest request) {
         long firstPosition = request.getLong("from", 0, Long.MAX_VALUE, 1);
-        return respondWithFields(request.client().readLog(firstPosition, getLimit(request)), (json, page) -> {
-            json.writeArrayField("entries", page.entries(), JsonOutput::writeLogEntry);
-            json.writeLongField("next_position", page.nextPosition());
+        int limit = reservePage(request);
+        // The page stays encoded until it reaches a worker.
+        var call = request.client().sendRequest(new Request.ReadLog(firstPosition, limit), Reply.Records.class);
+        return request.respondWithElements(limit, call, (json, records) -> {
+            var entries = ReplyMapper.createLogEntries(records, request.client().getLedgers());
+            json.writeArrayField("entries", entries, JsonOutput::writeLogEntry);
+            json.writeLongField("next_position", Math.max(1, firstPosition) + entries.size());
         });
     }
 
-    private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request) {
-        RequestJson.TokenRequest token = RequestJson.parseTokenRequest(request.body());
+    private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {
+        RequestJson.TokenRequest token = RequestJson.parseTokenRequest(body);
         return respondWithValue(
                 request.client().createToken(token.principal(), token.role(), token.scope()), JsonOutput::writeToken);
     }
 
     private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {
-        return respondWithFields(
+        return request.respondWithElements(
+                FrameLimits.MAX_ITEMS,
                 request.client().listTokens(),
                 (json, tokens) -> json.writeArrayField("tokens", tokens, JsonOutput::writeToken));
     }
@@ -211,8 +230,11 @@ final class ApiHandlers {
                 HttpResponses.createResponse(HttpResponseStatus.OK, JsonResponses.CONTENT_TYPE, OPENAPI));
     }
 
-    private static int getLimit(ApiRequest request) {
-        return (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
+    /** Returns the parameter limit, after reserving the memory for a page of that size. */
+    private static int reservePage(ApiRequest request) {
+        int limit = (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
+        request.reservePage(limit);
+        return limit;
     }
 
     private static byte[] loadResource(String name) {

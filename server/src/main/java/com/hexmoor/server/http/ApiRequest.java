@@ -1,15 +1,20 @@
 package com.hexmoor.server.http;
 
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.json.JsonOutput.ValueWriter;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +22,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path and query parameters by name
  */
-record ApiRequest(HexmoorClient client, Map<String, String> parameters, byte[] body) {
+record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExchange exchange, FairExecutor workers) {
+    /** A smaller document takes less time on the I/O thread than its handoff to a worker would. */
+    private static final int MAX_INLINE_BYTES = 2048;
+
+    /** The typical size of a page's element in JSON. */
+    private static final int ELEMENT_BYTES = 256;
+
+    /** Reads the body and passes it to handler, on a worker if it is large. */
+    CompletableFuture<FullHttpResponse> handleBody(Function<byte[], CompletableFuture<FullHttpResponse>> handler) {
+        return exchange.readBody()
+                .thenCompose(body -> CompletableFuture.supplyAsync(
+                        () -> {
+                            byte[] bytes = body.toByteArray();
+                            body.reset();
+                            return handler.apply(bytes);
+                        },
+                        selectExecutor(body.size())))
+                .thenCompose(Function.identity());
+    }
+
+    /** Reserves the memory for a response with elementCount elements, or throws with overloaded. */
+    void reservePage(int elementCount) {
+        exchange.reserveBytes((long) ELEMENT_BYTES * elementCount);
+    }
+
+    /** Responds with an object that has up to elementCount elements, which a worker writes if they are many. */
+    <T> CompletableFuture<FullHttpResponse> respondWithElements(
+            int elementCount, CompletableFuture<T> call, ValueWriter<T> writer) {
+        return call.thenApplyAsync(
+                value -> JsonResponses.createObject(value, writer),
+                selectExecutor((long) ELEMENT_BYTES * elementCount));
+    }
+
+    private Executor selectExecutor(long byteCount) {
+        return byteCount <= MAX_INLINE_BYTES ? Runnable::run : task -> workers.execute(client.getPrincipal(), task);
+    }
+
     static HexmoorException createInvalid(String message) {
         return new HexmoorException(ResultCode.INVALID_REQUEST, message);
     }

@@ -18,8 +18,9 @@ import java.util.function.Function;
 final class ClientPool {
     private static final long IDLE_SECONDS = 30;
 
-    /** The HTTP caller sees refusals at once, and decides itself whether to retry. */
-    private static final ClientOptions OPTIONS = ClientOptions.DEFAULTS.withRetryRefusals(false);
+    /** The HTTP caller sees refusals at once, and decides itself whether to retry. A call never blocks. */
+    private static final ClientOptions OPTIONS =
+            ClientOptions.DEFAULTS.withRetryRefusals(false).withMaxPendingBytes(Long.MAX_VALUE);
 
     private final ClientConnector connector;
     private final EventExecutor executor;
@@ -35,10 +36,7 @@ final class ClientPool {
         PooledClient pooled = clientsByToken.computeIfAbsent(token, PooledClient::new);
         pooled.callCount++;
         pooled.wasUsed = true;
-        return pooled.client.thenCompose(call).whenComplete((_, _) -> {
-            pooled.callCount--;
-            pooled.closeIfUnused();
-        });
+        return pooled.client.thenCompose(call).whenComplete((_, _) -> pooled.finishCall());
     }
 
     /** A client and its transport. It leaves the pool when its link closes, as after a revocation. */
@@ -90,7 +88,16 @@ final class ClientPool {
             };
         }
 
-        void closeIfUnused() {
+        void finishCall() {
+            if (!executor.inEventLoop()) {
+                executor.execute(this::finishCall);
+                return;
+            }
+            callCount--;
+            closeIfUnused();
+        }
+
+        private void closeIfUnused() {
             if (isEvicted && callCount == 0) {
                 client.thenAccept(HexmoorClient::close);
             }

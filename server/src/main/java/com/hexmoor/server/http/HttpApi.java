@@ -6,8 +6,6 @@ import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.server.process.net.ClientConnector;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -19,61 +17,38 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 
 /**
- * Authenticates and routes the HTTP API's requests on one I/O thread. A body is parsed only after its token is
- * accepted, and always as JSON, whatever its Content-Type.
+ * Authenticates and routes the HTTP API's requests on one I/O thread. A body is read only after its token is
+ * accepted, and always parsed as JSON, whatever its Content-Type.
  */
 public final class HttpApi implements HttpRoutes {
-    private static final System.Logger LOGGER = System.getLogger(HttpApi.class.getName());
     private static final String BEARER = "Bearer ";
     private static final String TIMEOUT_PARAMETER = "timeout_ms";
 
-    /** The limit on the bodies of one I/O thread's unanswered requests. A small body is always admitted. */
-    private static final long MAX_PENDING_BODY_BYTES =
-            Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 32);
-
-    private static final int SMALL_BODY_BYTES = 16 << 10;
-
     private final ClientPool clients;
-    private long pendingBodyBytes;
+    private final FairExecutor workers;
 
-    public HttpApi(ClientConnector connector, EventExecutor eventLoop) {
+    public HttpApi(ClientConnector connector, EventExecutor eventLoop, FairExecutor workers) {
         clients = new ClientPool(connector, eventLoop);
+        this.workers = workers;
     }
 
     @Override
-    public void handle(FullHttpRequest request, Consumer<FullHttpResponse> respond) {
-        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    public CompletableFuture<FullHttpResponse> handle(HttpExchange exchange) {
+        String authorization = exchange.getRequest().headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            respond.accept(JsonResponses.createProblem(new HexmoorException(
-                    ResultCode.UNAUTHENTICATED, "the request needs the header 'Authorization: Bearer TOKEN'")));
-            return;
+            throw new HexmoorException(
+                    ResultCode.UNAUTHENTICATED, "the request needs the header 'Authorization: Bearer TOKEN'");
         }
-        int bodyBytes = request.content().readableBytes();
-        if (bodyBytes > SMALL_BODY_BYTES && pendingBodyBytes > MAX_PENDING_BODY_BYTES) {
-            respond.accept(JsonResponses.createProblem(new HexmoorException(
-                    ResultCode.OVERLOADED, "unanswered request bodies exceed " + MAX_PENDING_BODY_BYTES + " bytes")));
-            return;
-        }
-        pendingBodyBytes += bodyBytes;
-        HttpMethod method = request.method();
-        String uri = request.uri();
-        byte[] body = ByteBufUtil.getBytes(request.content());
-        clients.callWithClient(
-                        authorization.substring(BEARER.length()).strip(),
-                        client -> routeRequest(client, method, uri, body))
-                .exceptionally(HttpApi::createErrorResponse)
-                .thenAccept(response -> {
-                    pendingBodyBytes -= bodyBytes;
-                    respond.accept(response);
-                });
+        return clients.callWithClient(
+                authorization.substring(BEARER.length()).strip(), client -> routeRequest(client, exchange));
     }
 
-    private static CompletableFuture<FullHttpResponse> routeRequest(
-            HexmoorClient client, HttpMethod method, String uri, byte[] body) {
+    private CompletableFuture<FullHttpResponse> routeRequest(HexmoorClient client, HttpExchange exchange) {
+        exchange.setPrincipal(client.getPrincipal());
+        HttpMethod method = exchange.getRequest().method();
+        String uri = exchange.getRequest().uri();
         // Netty would silently drop the parameters beyond its default count; the URI's length is limited anyway.
         var target = QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).build(uri);
         List<String> path;
@@ -89,7 +64,8 @@ public final class HttpApi implements HttpRoutes {
             Map<String, String> parameters = route.matchPath(path);
             if (parameters != null && route.method().equals(method)) {
                 addQueryParameters(route, query, parameters);
-                return route.handler().handle(new ApiRequest(applyTimeout(client, parameters), parameters, body));
+                return route.handler()
+                        .handle(new ApiRequest(applyTimeout(client, parameters), parameters, exchange, workers));
             } else if (parameters != null) {
                 allowedMethods.add(route.method().name());
             }
@@ -131,14 +107,5 @@ public final class HttpApi implements HttpRoutes {
                 ? client
                 : client.withTimeout(Duration.ofMillis(
                         ApiRequest.parseLong(TIMEOUT_PARAMETER, text, 1, FrameLimits.MAX_TIMEOUT_MILLIS)));
-    }
-
-    private static FullHttpResponse createErrorResponse(Throwable error) {
-        if (error instanceof CompletionException && error.getCause() instanceof HexmoorException expected) {
-            return JsonResponses.createProblem(expected);
-        }
-        LOGGER.log(System.Logger.Level.ERROR, "an HTTP handler failed", error);
-        return HttpResponses.createProblem(
-                HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the gateway's log");
     }
 }

@@ -1,49 +1,112 @@
 package com.hexmoor.server.http;
 
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.net.BufferBudget;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Routes the requests of one HTTP connection, one at a time, and closes the connection when it stalls. */
+/**
+ * Routes the requests of one HTTP connection, one at a time. It reads from the socket only what a route has asked for,
+ * and closes the connection when it stalls.
+ */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final long TICK_SECONDS = 10;
     private static final int IDLE_TIMEOUT_TICKS = 12;
     private static final int BODY_TIMEOUT_TICKS = 3;
 
-    private final Channel channel;
-    private final HttpBodyAggregator aggregator;
-    private final HttpRoutes routes;
-    private final EventLog log;
-    private final Queue<FullHttpRequest> pipelinedRequests = new ArrayDeque<>(1);
-    private boolean isRouting;
-    private boolean isWriting;
-    private int idleTicks;
-    private int bodyTicks;
+    /** What a connection reads before the others on its I/O thread have their turn. */
+    private static final int MAX_READ_BYTES = 64 << 10;
 
-    private HttpConnection(Channel channel, HttpBodyAggregator aggregator, HttpRoutes routes, EventLog log) {
-        this.channel = channel;
-        this.aggregator = aggregator;
-        this.routes = routes;
-        this.log = log;
+    /** The pause after each read of a refused body, so that resending it at once takes little of the I/O thread. */
+    private static final long DISCARD_PAUSE_MILLIS = 10;
+
+    /** The kernel would otherwise hold megabytes of each unread response, outside the budget. */
+    private static final int SEND_BUFFER_BYTES = 256 << 10;
+
+    /** The memory of a decoded message beyond its text. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+    /** Pipelined requests have not authenticated yet, and have a share of their own. No principal has this name. */
+    private static final String PIPELINED_OWNER = " pipelined";
+
+    private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)^https?://[^/?]*/?");
+
+    private enum State {
+        IDLE,
+        /** A route has the request. */
+        ROUTING,
+        WRITING
     }
 
-    public static void install(Channel channel, HttpBodyAggregator aggregator, HttpRoutes routes, EventLog log) {
-        var connection = new HttpConnection(channel, aggregator, routes, log);
-        var codec = new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(256 << 10));
-        channel.pipeline().addLast(codec, aggregator, connection);
+    private final Channel channel;
+    private final HttpRoutes routes;
+    private final BufferBudget budget;
+    private final int maxBodyBytes;
+    private final EventLog log;
+    private final Queue<HttpObject> input = new ArrayDeque<>(2);
+    private final BufferBudget.Reservation pipelinedInput;
+    private State state = State.IDLE;
+    private @Nullable HttpExchange exchange;
+
+    /** Whether the latest request's body has been read or discarded to its end. */
+    private boolean isBodyConsumed = true;
+
+    private boolean awaitsContinue;
+
+    /** Closing a socket with unread input resets it, which can destroy the response before the client reads it. */
+    private boolean closesAfterBody;
+
+    private boolean isInputEnded;
+    private boolean isConsumingInput;
+    private boolean isDiscardPaused;
+    private int idleTicks;
+
+    private HttpConnection(Channel channel, HttpRoutes routes, BufferBudget budget, int maxBodyBytes, EventLog log) {
+        this.channel = channel;
+        this.routes = routes;
+        this.budget = budget;
+        this.maxBodyBytes = maxBodyBytes;
+        this.log = log;
+        pipelinedInput = budget.createReservation(PIPELINED_OWNER);
+    }
+
+    public static void install(
+            Channel channel, HttpRoutes routes, BufferBudget budget, int maxBodyBytes, EventLog log) {
+        var connection = new HttpConnection(channel, routes, budget, maxBodyBytes, log);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES).maxMessagesPerRead(1));
+        channel.pipeline()
+                .addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES)), connection);
         Future<?> ticker = channel.eventLoop()
                 .scheduleWithFixedDelay(connection::closeIfStalled, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> ticker.cancel(false));
@@ -51,19 +114,30 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        bodyTicks = 0;
-        if (isRouting || isWriting) {
-            pipelinedRequests.add((FullHttpRequest) message);
-            channel.config().setAutoRead(false);
+        if (isInputEnded) {
+            ReferenceCountUtil.release(message);
         } else {
-            route((FullHttpRequest) message);
+            input.add((HttpObject) message);
         }
     }
 
     @Override
-    public void handlerRemoved(ChannelHandlerContext context) {
-        pipelinedRequests.forEach(FullHttpRequest::release);
-        pipelinedRequests.clear();
+    public void channelReadComplete(ChannelHandlerContext context) {
+        consumeInput();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            isInputEnded = true;
+            consumeInput();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        dropInput();
+        consumeInput();
     }
 
     @Override
@@ -72,73 +146,170 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    private void route(FullHttpRequest request) {
-        isRouting = true;
-        Throwable failure = request.decoderResult().cause();
-        boolean keepAlive = HttpUtil.isKeepAlive(request);
-        HttpVersion version = request.protocolVersion();
-        try {
-            switch (failure) {
-                case null -> routes.handle(request, response -> respond(response, version, keepAlive));
-                case HttpBodyAggregator.RefusalException refusal ->
-                    respond(
-                            HttpResponses.createProblem(
-                                    HttpResponseStatus.valueOf(refusal.status), String.valueOf(refusal.getMessage())),
-                            version,
-                            keepAlive);
-                default ->
-                    respond(
-                            HttpResponses.createProblem(
-                                    HttpResponseStatus.BAD_REQUEST, "malformed HTTP request: " + failure.getMessage()),
-                            version,
-                            false);
+    private void consumeInput() {
+        if (isConsumingInput) {
+            return;
+        }
+        isConsumingInput = true;
+        while (!input.isEmpty() && canConsumeInput()) {
+            HttpObject message = input.remove();
+            consumeMessage(message);
+            ReferenceCountUtil.release(message);
+        }
+        isConsumingInput = false;
+        if ((closesAfterBody && isBodyConsumed) || !pipelinedInput.tryResize(isBodyConsumed ? measureInput() : 0)) {
+            dropInput();
+        }
+        if (isInputEnded && input.isEmpty()) {
+            if (state == State.IDLE) {
+                channel.close();
+            } else {
+                getExchange().failBody(ApiRequest.createInvalid("the request body is incomplete"));
             }
-        } catch (RuntimeException e) {
-            log.log(Level.ERROR, "http_request_failed", "method", request.method(), "cause", e);
-            respond(
-                    HttpResponses.createProblem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log"),
-                    version,
-                    false);
-        } finally {
-            request.release();
+        } else if (!isBodyConsumed && state != State.ROUTING && !isDiscardPaused) {
+            isDiscardPaused = true;
+            channel.eventLoop().schedule(this::resumeDiscarding, DISCARD_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        updateAutoRead();
+    }
+
+    private boolean canConsumeInput() {
+        return isBodyConsumed
+                ? state == State.IDLE && !closesAfterBody
+                : state != State.ROUTING || getExchange().isReadingBody();
+    }
+
+    private void resumeDiscarding() {
+        isDiscardPaused = false;
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(input.isEmpty() && !isDiscardPaused && !isInputEnded);
+    }
+
+    private long measureInput() {
+        long byteCount = 0;
+        for (HttpObject message : input) {
+            byteCount += MESSAGE_OVERHEAD_BYTES;
+            if (message instanceof HttpContent content) {
+                byteCount += content.content().readableBytes();
+            } else if (message instanceof HttpRequest request) {
+                byteCount += request.uri().length();
+                for (var header : request.headers()) {
+                    byteCount += MESSAGE_OVERHEAD_BYTES
+                            + header.getKey().length()
+                            + header.getValue().length();
+                }
+            }
+        }
+        return byteCount;
+    }
+
+    /** Ignores all further input, so that the connection closes after the current response. */
+    private void dropInput() {
+        isInputEnded = true;
+        input.forEach(ReferenceCountUtil::release);
+        input.clear();
+        pipelinedInput.release();
+    }
+
+    private void consumeMessage(HttpObject message) {
+        Throwable failure = message.decoderResult().cause();
+        HexmoorException malformed = null;
+        if (failure != null) {
+            malformed = ApiRequest.createInvalid("malformed HTTP request: " + failure.getMessage());
+            dropInput();
+        }
+        isBodyConsumed = message instanceof LastHttpContent;
+        if (message instanceof HttpRequest request) {
+            startExchange(request, malformed);
+        } else if (malformed != null) {
+            getExchange().failBody(malformed);
+        } else {
+            awaitsContinue = false;
+            getExchange().addContent((HttpContent) message);
         }
     }
 
-    private void respond(FullHttpResponse response, HttpVersion requestVersion, boolean keepAlive) {
+    private void startExchange(HttpRequest request, @Nullable HexmoorException malformed) {
+        if (!request.uri().startsWith("/")) {
+            request.setUri(ABSOLUTE_TARGET.matcher(request.uri()).replaceFirst("/"));
+        }
+        exchange = new HttpExchange(channel, request, budget, maxBodyBytes, this::onBodyRequested);
+        state = State.ROUTING;
+        idleTicks = 0;
+        awaitsContinue = HttpUtil.is100ContinueExpected(request);
+        CompletableFuture<HttpExchange> decoded = malformed == null
+                ? CompletableFuture.completedFuture(exchange)
+                : CompletableFuture.failedFuture(malformed);
+        decoded.thenCompose(routes::handle)
+                .exceptionally(this::createErrorResponse)
+                .thenAccept(this::respond);
+    }
+
+    private void onBodyRequested() {
+        if (awaitsContinue) {
+            awaitsContinue = false;
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        consumeInput();
+    }
+
+    private FullHttpResponse createErrorResponse(Throwable error) {
+        return switch (error.getCause()) {
+            case HexmoorException expected -> JsonResponses.createProblem(expected);
+            case HttpExchange.RefusalException refusal -> refusal.createProblem();
+            case null, default -> {
+                log.log(Level.ERROR, "http_request_failed", "cause", error);
+                yield HttpResponses.createProblem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log");
+            }
+        };
+    }
+
+    private void respond(FullHttpResponse response) {
         if (!channel.eventLoop().inEventLoop()) {
-            channel.eventLoop().execute(() -> respond(response, requestVersion, keepAlive));
+            channel.eventLoop().execute(() -> respond(response));
             return;
         }
-        isRouting = false;
-        isWriting = true;
-        idleTicks = 0;
-        HttpUtil.setContentLength(response, response.content().readableBytes());
-        HttpUtil.setKeepAlive(response.headers(), requestVersion, keepAlive);
-        channel.writeAndFlush(response).addListener(write -> {
-            if (!keepAlive || !write.isSuccess()) {
-                channel.close();
-            } else if (pipelinedRequests.isEmpty()) {
-                isWriting = false;
-            } else {
-                channel.eventLoop().execute(this::routePipelinedRequest);
+        HttpExchange answered = getExchange();
+        HttpRequest request = answered.getRequest();
+        try {
+            answered.reserveBytes(response.content().readableBytes());
+        } catch (HexmoorException e) {
+            if (request.method().equals(HttpMethod.GET)) {
+                respond(JsonResponses.createProblem(e));
+                return;
             }
+            // A refusal would say that nothing was submitted; a lost connection leaves the results unknown.
+            channel.close();
+        }
+        state = State.WRITING;
+        idleTicks = 0;
+        // A client that was not told to continue may or may not send its body.
+        boolean keepAlive = HttpUtil.isKeepAlive(request) && !awaitsContinue && !(isInputEnded && input.isEmpty());
+        HttpUtil.setContentLength(response, response.content().readableBytes());
+        HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+        channel.writeAndFlush(response).addListener(write -> {
+            answered.releaseMemory();
+            state = State.IDLE;
+            closesAfterBody = !keepAlive;
+            if (awaitsContinue || !write.isSuccess()) {
+                dropInput();
+            }
+            consumeInput();
         });
     }
 
-    private void routePipelinedRequest() {
-        isWriting = false;
-        FullHttpRequest request = pipelinedRequests.poll();
-        if (request != null) {
-            route(request);
-        }
-        channel.config().setAutoRead(pipelinedRequests.isEmpty());
-    }
-
     private void closeIfStalled() {
-        if (!isRouting
-                && (++idleTicks > IDLE_TIMEOUT_TICKS
-                        || (aggregator.holdsBudget() && ++bodyTicks > BODY_TIMEOUT_TICKS))) {
+        boolean isReadingBody = state == State.ROUTING && getExchange().isReadingBody();
+        if ((state != State.ROUTING || isReadingBody)
+                && ++idleTicks > (isReadingBody ? BODY_TIMEOUT_TICKS : IDLE_TIMEOUT_TICKS)) {
             channel.close();
         }
+    }
+
+    private HttpExchange getExchange() {
+        return Objects.requireNonNull(exchange, "the decoder emits a request before its content");
     }
 }

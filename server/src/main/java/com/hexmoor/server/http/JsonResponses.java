@@ -26,11 +26,15 @@ final class JsonResponses {
 
     /** Responds with a JSON object whose fields writer produces. */
     static <T> CompletableFuture<FullHttpResponse> respondWithFields(CompletableFuture<T> call, ValueWriter<T> writer) {
-        return respondWithValue(call, (json, value) -> {
+        return call.thenApply(value -> createObject(value, writer));
+    }
+
+    static <T> FullHttpResponse createObject(T value, ValueWriter<T> fieldWriter) {
+        return HttpResponses.createResponse(HttpResponseStatus.OK, CONTENT_TYPE, encode(value, (json, _) -> {
             json.getGenerator().writeStartObject();
-            writer.write(json, value);
+            fieldWriter.write(json, value);
             json.getGenerator().writeEndObject();
-        });
+        }));
     }
 
     static FullHttpResponse createProblem(HexmoorException error) {

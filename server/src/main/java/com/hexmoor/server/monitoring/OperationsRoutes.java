@@ -8,10 +8,12 @@ import com.hexmoor.server.runtime.NodeStatus;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,20 +46,21 @@ public final class OperationsRoutes {
 
     /** Returns these routes, passing every other path to fallback. */
     public HttpRoutes createRoutes(HttpRoutes fallback) {
-        return (request, respond) -> {
+        return exchange -> {
+            HttpRequest request = exchange.getRequest();
             String path = new QueryStringDecoder(request.uri()).rawPath();
             if (!PATHS.contains(path)) {
-                fallback.handle(request, respond);
-            } else if (!request.method().equals(HttpMethod.GET)
-                    && !request.method().equals(HttpMethod.HEAD)) {
+                return fallback.handle(exchange);
+            }
+            if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
                 FullHttpResponse response =
                         HttpResponses.createProblem(HttpResponseStatus.METHOD_NOT_ALLOWED, path + " allows GET");
                 response.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD");
-                respond.accept(response);
-            } else {
-                String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-                Thread.startVirtualThread(() -> respond.accept(answerOrTimeOut(path, authorization)));
+                return CompletableFuture.completedFuture(response);
             }
+            String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+            return CompletableFuture.supplyAsync(
+                    () -> answerOrTimeOut(path, authorization), Thread::startVirtualThread);
         };
     }
 

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,15 +88,22 @@ class AuthenticationTest {
     }
 
     @Test
-    void refusesConnectionsOverTheLimit() throws Exception {
-        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of("max_client_connections", "1"));
+    void replacesOnlyAnonymousConnectionsAtTheLimit() throws Exception {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of("max_client_connections", "2"));
         RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
         int port = nodes.getNode(TestNodes.GATEWAY).clientPort();
         try (Socket first = nodes.connectWithTls(port, null)) {
             TestNodes.writeFrames(first, encodeHello());
-            gateway.takeEvent();
-            assertClosed(nodes.connectWithTls(port, null), encodeHello());
-            assertThat(gateway.callOnNodeThread(gateway.events::size)).isZero();
+            Link link = gateway.takeEvent().link();
+            assertThat(first.getInputStream().read()).isNotNegative();
+            var silent = (SSLSocket) nodes.connectWithTls(port, null);
+            silent.startHandshake();
+            try (Socket late = nodes.connectWithTls(port, null)) {
+                TestNodes.writeFrames(late, encodeHello());
+                assertThat(late.getInputStream().read()).isNotNegative();
+                assertClosed(silent, encodeHello());
+                assertThat(gateway.callOnNodeThread(link::isOpen)).isTrue();
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpServerTest {
+    private static final String EMPTY_BODY = "{\"transfers\":[]}";
     private static final String HEALTH_REQUEST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
     @TempDir
@@ -79,26 +80,79 @@ class HttpServerTest {
     void answersPipelinedRequestsInOrderIncludingRefusedOnes() throws Exception {
         nodes.start(TestNodes.GATEWAY);
         String requests = "GET /readyz HTTP/1.1\r\n\r\n" + formatPost(400_001) + formatPost(300_000)
-                + formatPost(110_000) + "GET /metrics HTTP/1.1\r\n\r\n" + HEALTH_REQUEST;
+                + formatPost(20_000) + "GET /metrics HTTP/1.1\r\n\r\n" + HEALTH_REQUEST;
+
         assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests)))
-                .containsExactly("200", "413", "503", "405", "401", "200");
+                .containsExactly("200", "413", "429", "200", "401", "200");
     }
 
     @Test
     void refusesMalformedAndAnnouncedOversizedRequests() throws Exception {
         nodes.start(TestNodes.GATEWAY);
+
         assertThat(exchange(TestNodes.GATEWAY, "nonsense\r\n\r\n"))
                 .startsWith("HTTP/1.1 400")
                 .contains("application/problem+json");
         assertThat(exchange(
                         TestNodes.GATEWAY,
-                        "POST /v1/transfers HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 400001\r\n\r\n"))
+                        formatHead(TestNodes.VALID_TOKEN, "Expect: 100-continue\r\nContent-Length: 400001")))
                 .startsWith("HTTP/1.1 413")
                 .contains("exceeds 400000 bytes");
     }
 
+    @Test
+    void namesAnUnsupportedEncodingAndAcceptsChunksAndAbsoluteTargets() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String requests = formatHead(TestNodes.VALID_TOKEN, "Content-Encoding: gzip\r\nContent-Length: 1") + "x"
+                + formatHead(TestNodes.VALID_TOKEN, "Transfer-Encoding: chunked") + "10\r\n" + EMPTY_BODY
+                + "\r\n0\r\n\r\n"
+                + HEALTH_REQUEST.replace("/healthz", "http://localhost:1/healthz");
+
+        String responses = exchange(TestNodes.GATEWAY, requests);
+
+        assertThat(listStatusCodes(responses)).containsExactly("415", "200", "200");
+        assertThat(responses).contains("Content-Encoding 'gzip'");
+    }
+
+    @Test
+    void answersAHalfClosedConnection() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        try (Socket socket = sendText(
+                TestNodes.GATEWAY, formatPost(5000) + formatHead(TestNodes.VALID_TOKEN, "Content-Length: 9"))) {
+            socket.shutdownOutput();
+
+            assertThat(listStatusCodes(readText(socket))).containsExactly("200", "400");
+        }
+    }
+
+    @Test
+    void incompleteUploadsTakeOnlyTheirOwnPrincipalsShare() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String head = formatHead(TestNodes.VALID_TOKEN + "-other", "Expect: 100-continue\r\nContent-Length: 10000");
+        try (Socket anonymous =
+                        sendText(TestNodes.GATEWAY, formatHead("wrong", "Content-Length: 24000") + " ".repeat(23_000));
+                Socket admitted = sendText(TestNodes.GATEWAY, head)) {
+            assertThat(anonymous.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 401");
+            assertThat(admitted.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+
+            assertThat(exchange(TestNodes.GATEWAY, head)).startsWith("HTTP/1.1 429");
+            assertThat(exchange(TestNodes.GATEWAY, head.replace("POST /v1/transfers", "GET /v1/log?limit=200")))
+                    .startsWith("HTTP/1.1 429");
+            for (int count = 0; count < 3; count++) {
+                assertThat(exchange(TestNodes.GATEWAY, formatPost(10_000) + HEALTH_REQUEST))
+                        .startsWith("HTTP/1.1 200");
+            }
+        }
+    }
+
+    private static String formatHead(String token, String headers) {
+        return "POST /v1/transfers HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n" + headers + "\r\n\r\n";
+    }
+
     private static String formatPost(int bodyBytes) {
-        return "POST /healthz HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n" + "x".repeat(bodyBytes);
+        return formatHead(TestNodes.VALID_TOKEN, "Content-Length: " + bodyBytes)
+                + EMPTY_BODY
+                + " ".repeat(bodyBytes - EMPTY_BODY.length());
     }
 
     private static List<String> listStatusCodes(String responses) {
@@ -124,11 +178,20 @@ class HttpServerTest {
     }
 
     private String exchange(int node, String requests) throws IOException {
-        try (var socket =
-                new Socket(InetAddress.getLoopbackAddress(), nodes.getNode(node).httpPort())) {
-            socket.setSoTimeout(60_000);
-            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
-            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        try (Socket socket = sendText(node, requests)) {
+            return readText(socket);
         }
+    }
+
+    private Socket sendText(int node, String text) throws IOException {
+        var socket =
+                new Socket(InetAddress.getLoopbackAddress(), nodes.getNode(node).httpPort());
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    private static String readText(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
 }

@@ -54,7 +54,7 @@ final class TestNodes {
     /** A message, or with null bytes the closing of link. */
     record Event(Link link, byte[] bytes) {}
 
-    /** Records its events and, as a gateway, accepts VALID_TOKEN. */
+    /** Records its events and, as a gateway, accepts any token that starts with VALID_TOKEN as its own principal. */
     static class RecordingNode implements Node {
         final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
         NodeProcess process;
@@ -63,8 +63,9 @@ final class TestNodes {
         public void onMessage(Link link, ByteReader message) {
             if (link.getPeer() == Link.CLIENT && message.readByte() == FrameType.HELLO) {
                 var reply = new ByteWriter();
-                if (Hello.decode(message).token().equals(VALID_TOKEN)) {
-                    new Welcome(List.of("USD"), "admin", TokenRole.ADMIN, List.of()).encode(reply);
+                String token = Hello.decode(message).token();
+                if (token.startsWith(VALID_TOKEN)) {
+                    new Welcome(List.of("USD"), token, TokenRole.ADMIN, List.of()).encode(reply);
                 } else {
                     new Reply.Failure(ErrorCode.UNAUTHENTICATED, "unknown")
                             .encodeBody(reply.writeByte(FrameType.GOODBYE));

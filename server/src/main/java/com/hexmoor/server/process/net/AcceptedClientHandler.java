@@ -1,8 +1,12 @@
 package com.hexmoor.server.process.net;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.runtime.Link;
 import io.netty.channel.Channel;
-import java.util.concurrent.Semaphore;
 
 /** A connection to a gateway's client port. The gateway authenticates it, and clients send their own pings. */
 final class AcceptedClientHandler extends LinkHandler {
@@ -10,11 +14,32 @@ final class AcceptedClientHandler extends LinkHandler {
     private static final int FRAME_TIMEOUT_TICKS = 15;
 
     private final ManagedLink.Listener listener;
+    private final BufferBudget budget;
     private int incompleteFrameTicks;
 
-    AcceptedClientHandler(Transport transport, Channel channel, ManagedLink.Listener listener, Semaphore budget) {
-        super(transport, channel, channel.eventLoop(), true, budget);
+    AcceptedClientHandler(Transport transport, Channel channel, ManagedLink.Listener listener, BufferBudget budget) {
+        super(transport, channel, channel.eventLoop(), true, FrameLimits.MAX_CLIENT_FRAME_BYTES);
+        this.budget = budget;
         this.listener = listener;
+        decoder.setReservation(budget.createReservation(ConnectionTable.ANONYMOUS));
+    }
+
+    /** From WELCOME on, the connection and its buffers count toward its principal's share. */
+    @Override
+    void onFirstSend(ByteReader message) {
+        if (message.readByte() == FrameType.WELCOME) {
+            String principal = Welcome.decode(message).principal();
+            runOnEventLoop(() -> setPrincipal(principal));
+        }
+    }
+
+    private void setPrincipal(String principal) {
+        ConnectionTable.setOwner(channel, principal);
+        try {
+            decoder.setReservation(budget.createReservation(principal));
+        } catch (MalformedDataException e) {
+            fail(e.toString());
+        }
     }
 
     @Override
@@ -32,7 +57,7 @@ final class AcceptedClientHandler extends LinkHandler {
 
     @Override
     void onTick() {
-        if ((!hasLink() || holdsBudget())
+        if ((!hasLink() || decoder.holdsBudget())
                 && channel.config().isAutoRead()
                 && ++incompleteFrameTicks > FRAME_TIMEOUT_TICKS) {
             fail("a frame stayed incomplete for " + FRAME_TIMEOUT_TICKS + " s");

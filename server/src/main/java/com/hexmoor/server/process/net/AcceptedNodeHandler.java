@@ -1,6 +1,7 @@
 package com.hexmoor.server.process.net;
 
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Link;
 import io.netty.channel.Channel;
 import java.util.function.Function;
 
@@ -9,7 +10,7 @@ final class AcceptedNodeHandler extends LinkHandler {
     private final Function<LinkPurpose, ManagedLink.Listener> listeners;
 
     AcceptedNodeHandler(Transport transport, Channel channel, Function<LinkPurpose, ManagedLink.Listener> listeners) {
-        super(transport, channel, channel.eventLoop(), true, null);
+        super(transport, channel, channel.eventLoop(), true, Link.MAX_MESSAGE_BYTES);
         this.listeners = listeners;
     }
 
@@ -17,6 +18,7 @@ final class AcceptedNodeHandler extends LinkHandler {
     void onFirstFrame(byte[] frame) {
         NodeConfig peer = authenticatePeer();
         createLink(peer.index(), listeners.apply(LinkPurpose.decodeGreeting(frame)), true);
+        ConnectionTable.setOwner(channel, peer.id());
         enableWrites();
     }
 

@@ -2,7 +2,6 @@ package com.hexmoor.server.process.net;
 
 import com.hexmoor.protocol.codec.MalformedDataException;
 import io.netty.buffer.ByteBuf;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,24 +13,30 @@ public final class FrameDecoder {
     /** A first frame is a greeting, so an unauthenticated peer cannot make the node allocate more. */
     public static final int MAX_FIRST_FRAME_BYTES = 4096;
 
-    private static final int UNBUDGETED_BYTES = 16 << 10;
-
     private final int maxFrameBytes;
-    private final @Nullable Semaphore budget;
+
     private final Consumer<byte[]> onFrame;
     private boolean isFirstFrame;
     private int header;
     private int headerBytes;
     private byte @Nullable [] frame;
     private int filledBytes;
-    private int reservedBytes;
+    private BufferBudget.@Nullable Reservation reservation;
 
-    /** @param budget permits, in bytes, for the large incomplete frames of all clients; null for a node */
-    FrameDecoder(int maxFrameBytes, boolean expectsGreeting, @Nullable Semaphore budget, Consumer<byte[]> onFrame) {
+    FrameDecoder(int maxFrameBytes, boolean expectsGreeting, Consumer<byte[]> onFrame) {
         this.maxFrameBytes = maxFrameBytes;
         this.isFirstFrame = expectsGreeting;
-        this.budget = budget;
+
         this.onFrame = onFrame;
+    }
+
+    /** Charges large incomplete frames to newReservation from now on. Those of nodes have none. */
+    void setReservation(BufferBudget.Reservation newReservation) {
+        if (reservation != null) {
+            reservation.release();
+        }
+        reservation = newReservation;
+        reserveBytes(frame == null ? 0 : frame.length);
     }
 
     /** Consumes all of input, or throws MalformedDataException. */
@@ -59,15 +64,20 @@ public final class FrameDecoder {
 
     /** Returns whether an incomplete frame holds part of the budget. */
     boolean holdsBudget() {
-        return reservedBytes > 0;
+        return frame != null && frame.length > BufferBudget.UNRESERVED_BYTES;
     }
 
     /** Drops the incomplete frame. */
     void release() {
         frame = null;
-        if (budget != null && reservedBytes > 0) {
-            budget.release(reservedBytes);
-            reservedBytes = 0;
+        if (reservation != null) {
+            reservation.release();
+        }
+    }
+
+    private void reserveBytes(int length) {
+        if (reservation != null && length > BufferBudget.UNRESERVED_BYTES && !reservation.tryResize(length)) {
+            throw new MalformedDataException("frame length=" + length + " exceeds the share of client_buffer_bytes");
         }
     }
 
@@ -77,12 +87,7 @@ public final class FrameDecoder {
             throw new MalformedDataException(
                     "frame length=" + Integer.toUnsignedString(length) + " exceeds limit=" + limit);
         }
-        if (budget != null && length > UNBUDGETED_BYTES) {
-            if (!budget.tryAcquire(length)) {
-                throw new MalformedDataException("frame length=" + length + " exceeds the free client_buffer_bytes");
-            }
-            reservedBytes = length;
-        }
+        reserveBytes(length);
         filledBytes = 0;
         frame = length == 0 ? null : new byte[length];
     }

@@ -1,11 +1,10 @@
 package com.hexmoor.server.process.net;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.NodeIdentity;
 import com.hexmoor.server.process.NodeLoop;
-import com.hexmoor.server.runtime.Link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,7 +15,6 @@ import java.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     final Transport transport;
     final Channel channel;
     final EventLoop eventLoop;
-    private final FrameDecoder decoder;
+    final FrameDecoder decoder;
     private final List<ByteBuf> unsentFrames = new ArrayList<>();
     private @Nullable SocketLink link;
     private @Nullable Future<?> ticker;
@@ -42,17 +40,12 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     /** Counted in ticks and not by the clock, so that a pause of this process is not blamed on its peers. */
     int silentTicks;
 
-    LinkHandler(
-            Transport transport,
-            Channel channel,
-            EventLoop eventLoop,
-            boolean isAccepted,
-            @Nullable Semaphore clientBudget) {
+    LinkHandler(Transport transport, Channel channel, EventLoop eventLoop, boolean isAccepted, int maxFrameBytes) {
         this.transport = transport;
         this.channel = channel;
         this.eventLoop = eventLoop;
-        int maxFrameBytes = clientBudget == null ? Link.MAX_MESSAGE_BYTES : FrameLimits.MAX_CLIENT_FRAME_BYTES;
-        decoder = new FrameDecoder(maxFrameBytes, isAccepted, clientBudget, this::onFrame);
+
+        decoder = new FrameDecoder(maxFrameBytes, isAccepted, this::onFrame);
     }
 
     /** Creates the link of an accepted connection, from or for its first frame. */
@@ -61,6 +54,9 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     }
 
     void onClosed(String reason) {}
+
+    /** Sees the first message that the node sends on the link, on the node thread. */
+    void onFirstSend(ByteReader message) {}
 
     final SocketLink createLink(int peer, ManagedLink.Listener listener, boolean isAccepted) {
         link = new SocketLink(transport, this, peer, listener, isAccepted);
@@ -87,10 +83,6 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
     final boolean hasLink() {
         return link != null;
-    }
-
-    final boolean holdsBudget() {
-        return decoder.holdsBudget();
     }
 
     /** Starts the ticks, in phase with those of a few other links: one wakeup serves them, and their pings are no burst. */
@@ -222,7 +214,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         onClosed(closeReason);
     }
 
-    private void runOnEventLoop(Runnable task) {
+    final void runOnEventLoop(Runnable task) {
         if (eventLoop.inEventLoop()) {
             task.run();
         } else if (!eventLoop.isShuttingDown()) {

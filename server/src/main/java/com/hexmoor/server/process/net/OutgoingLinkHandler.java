@@ -2,6 +2,7 @@ package com.hexmoor.server.process.net;
 
 import com.hexmoor.client.Sockets;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.Link;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -17,7 +18,7 @@ final class OutgoingLinkHandler extends LinkHandler {
     private boolean isEstablished;
 
     OutgoingLinkHandler(Transport transport, EventLoop eventLoop, NodeConfig peer, LinkPurpose purpose) {
-        super(transport, Sockets.createChannel(eventLoop), eventLoop, false, null);
+        super(transport, Sockets.createChannel(eventLoop), eventLoop, false, Link.MAX_MESSAGE_BYTES);
         this.peer = peer;
         this.purpose = purpose;
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process.net;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class SocketLink extends ManagedLink {
     private final TrafficCounters counters;
     private final AtomicLong queuedBytes = new AtomicLong();
     private List<ByteBuf> frames = new ArrayList<>();
+    private boolean hasSent;
 
     SocketLink(Transport transport, LinkHandler handler, int peer, Listener listener, boolean isAccepted) {
         super(transport.getLoop(), peer, listener, isAccepted);
@@ -39,6 +41,10 @@ final class SocketLink extends ManagedLink {
         }
         if (!isOpen()) {
             return;
+        }
+        if (!hasSent) {
+            hasSent = true;
+            handler.onFirstSend(new ByteReader().wrap(bytes, offset, length));
         }
         if (frames.isEmpty()) {
             loop.scheduleFlush(this::flush);

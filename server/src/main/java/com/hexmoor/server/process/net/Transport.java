@@ -27,7 +27,6 @@ import java.security.cert.X509Certificate;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -94,7 +93,7 @@ public final class Transport {
     }
 
     public void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
-        var connections = new Semaphore(4096 + 8 * cluster.nodes().size());
+        var connections = new ConnectionTable(4096 + 8 * cluster.nodes().size());
         listen(
                 self.port(),
                 tls.fromNodes(),
@@ -102,7 +101,7 @@ public final class Transport {
                 channel -> startLink(new AcceptedNodeHandler(this, channel, listeners)));
     }
 
-    public void listenForClients(Semaphore connections, Semaphore budget, ManagedLink.Listener listener) {
+    public void listenForClients(ConnectionTable connections, BufferBudget budget, ManagedLink.Listener listener) {
         listen(
                 self.clientPort(),
                 tls.fromClients(),
@@ -111,7 +110,7 @@ public final class Transport {
     }
 
     /** Serves plain HTTP if this node listens only on loopback, and HTTPS otherwise. */
-    public void listenForHttp(Semaphore connections, Consumer<Channel> initializer) {
+    public void listenForHttp(ConnectionTable connections, Consumer<Channel> initializer) {
         listen(self.httpPort(), self.isLoopback() ? null : tls.fromClients(), connections, initializer);
     }
 
@@ -179,7 +178,8 @@ public final class Transport {
         handler.start();
     }
 
-    private void listen(int port, @Nullable SslContext context, Semaphore connections, Consumer<Channel> initializer) {
+    private void listen(
+            int port, @Nullable SslContext context, ConnectionTable connections, Consumer<Channel> initializer) {
         var address = self.isLoopback() ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
         ChannelFuture binding = new ServerBootstrap()
                 .group(ioThreads)
@@ -191,12 +191,11 @@ public final class Transport {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (!connections.tryAcquire()) {
-                            reportRefused(channel, "port " + port + " is at its connection limit");
-                            channel.close();
-                            return;
+                        Channel replaced = connections.addChannel(channel);
+                        if (replaced != null) {
+                            reportRefused(replaced, "port " + port + " is at its connection limit");
+                            replaced.close();
                         }
-                        channel.closeFuture().addListener(_ -> connections.release());
                         if (context != null) {
                             channel.pipeline().addLast(context.newHandler(channel.alloc()));
                         }

@@ -1,0 +1,147 @@
+package com.hexmoor.server.http;
+
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Texts;
+import com.hexmoor.server.process.net.BufferBudget;
+import com.hexmoor.server.process.net.ConnectionTable;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, and the memory that it and its response hold. The body is read only on demand, so a request that is
+ * refused by its headers takes none. Only the connection's I/O thread calls it.
+ */
+public final class HttpExchange {
+    /** Parsed values, results and the response take about this many bytes for each byte of a body. */
+    private static final int EXPANSION_FACTOR = 3;
+
+    /** The limit on a request's elements bounds the expansion. */
+    private static final int MAX_EXPANSION_BYTES = 8 << 20;
+
+    /** Fails a request with a status that no result code has. */
+    static final class RefusalException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+        private final int status;
+
+        RefusalException(HttpResponseStatus status, String message) {
+            super(message);
+            this.status = status.code();
+        }
+
+        FullHttpResponse createProblem() {
+            return HttpResponses.createProblem(HttpResponseStatus.valueOf(status), String.valueOf(getMessage()));
+        }
+    }
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final BufferBudget budget;
+    private final int maxBodyBytes;
+    private final Runnable onBodyRequested;
+    private BufferBudget.Reservation reservation;
+    private @Nullable Body body;
+
+    HttpExchange(
+            Channel channel, HttpRequest request, BufferBudget budget, int maxBodyBytes, Runnable onBodyRequested) {
+        this.channel = channel;
+        this.request = request;
+        this.budget = budget;
+        this.maxBodyBytes = maxBodyBytes;
+        this.onBodyRequested = onBodyRequested;
+        reservation = budget.createReservation(ConnectionTable.ANONYMOUS);
+    }
+
+    public HttpRequest getRequest() {
+        return request;
+    }
+
+    /** Counts the connection and this request toward principal's shares. It must precede any reservation. */
+    void setPrincipal(String principal) {
+        ConnectionTable.setOwner(channel, principal);
+        reservation = budget.createReservation(principal);
+    }
+
+    /** Sets the memory that this request holds until its response is written, or throws with overloaded. */
+    void reserveBytes(long byteCount) {
+        if (!reservation.tryResize(byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0)) {
+            throw new HexmoorException(
+                    ResultCode.OVERLOADED,
+                    "the principal's unanswered requests and unread responses fill its share of client_buffer_bytes");
+        }
+    }
+
+    /** Starts to read the body, or throws if the headers suffice to refuse it. */
+    CompletableFuture<ByteArrayBuilder> readBody() {
+        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+        if (!encoding.equalsIgnoreCase("identity") && !encoding.isEmpty()) {
+            throw new RefusalException(
+                    HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                    "Content-Encoding " + Texts.quote(encoding) + " is not supported; send the body uncompressed");
+        }
+        long declaredBytes = HttpUtil.getContentLength(request, 0L);
+        reserveBody(declaredBytes);
+        var started = new Body(declaredBytes, new ByteArrayBuilder(), new CompletableFuture<>());
+        body = started;
+        onBodyRequested.run();
+        return started.future();
+    }
+
+    boolean isReadingBody() {
+        return body != null;
+    }
+
+    /** Appends content to the body, if one is being read. */
+    void addContent(HttpContent content) {
+        Body target = body;
+        if (target == null) {
+            return;
+        }
+        try {
+            reserveBody(Math.max(
+                    target.declaredBytes(),
+                    (long) target.bytes().size() + content.content().readableBytes()));
+        } catch (RefusalException | HexmoorException e) {
+            failBody(e);
+            return;
+        }
+        target.bytes().write(ByteBufUtil.getBytes(content.content()));
+        if (content instanceof LastHttpContent) {
+            body = null;
+            target.future().complete(target.bytes());
+        }
+    }
+
+    void failBody(RuntimeException cause) {
+        Body target = body;
+        body = null;
+        if (target != null) {
+            target.future().completeExceptionally(cause);
+        }
+    }
+
+    void releaseMemory() {
+        reservation.release();
+    }
+
+    private void reserveBody(long byteCount) {
+        if (byteCount > maxBodyBytes) {
+            throw new RefusalException(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the request body exceeds " + maxBodyBytes + " bytes");
+        }
+        reserveBytes(byteCount + Math.min(EXPANSION_FACTOR * byteCount, MAX_EXPANSION_BYTES));
+    }
+
+    /** A body that is being read; declaredBytes is 0 for a chunked one. */
+    private record Body(long declaredBytes, ByteArrayBuilder bytes, CompletableFuture<ByteArrayBuilder> future) {}
+}

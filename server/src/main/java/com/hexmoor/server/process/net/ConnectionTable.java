@@ -1,0 +1,106 @@
+package com.hexmoor.server.process.net;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the accepted connections without letting anyone lock others out. At the limit a new connection replaces the
+ * oldest anonymous one, and an authenticated one takes a slot of the owner that has the most. Thread-safe.
+ */
+public final class ConnectionTable {
+    /** The owner of a connection that has not authenticated. No principal or node has this name. */
+    public static final String ANONYMOUS = "";
+
+    private static final AttributeKey<Slot> SLOT = AttributeKey.valueOf(ConnectionTable.class, "slot");
+
+    /** One in this many slots is kept for connections that have yet to authenticate. */
+    private static final int ANONYMOUS_DIVISOR = 16;
+
+    private final int maxCount;
+    private final int maxOwnedCount;
+    private final SequencedSet<Slot> anonymousSlots = new LinkedHashSet<>();
+    private final Map<String, SequencedSet<Slot>> slotsByOwner = new HashMap<>();
+    private int ownedCount;
+
+    public ConnectionTable(int maxCount) {
+        this.maxCount = maxCount;
+        maxOwnedCount = maxCount - Math.ceilDiv(maxCount, ANONYMOUS_DIVISOR);
+    }
+
+    /** Assigns an accepted channel to owner. It stays anonymous if the table is full and owner has its share. */
+    public static void setOwner(Channel channel, String owner) {
+        channel.attr(SLOT).get().setOwner(owner);
+    }
+
+    /** Adds channel as anonymous, and returns the channel that the caller must close to stay within the limit. */
+    synchronized @Nullable Channel addChannel(Channel channel) {
+        Channel replaced = ownedCount + anonymousSlots.size() < maxCount ? null : evictSlot(anonymousSlots.getFirst());
+        var slot = new Slot(channel);
+        anonymousSlots.add(slot);
+        channel.attr(SLOT).set(slot);
+        channel.closeFuture().addListener(_ -> evictSlot(slot));
+        return replaced;
+    }
+
+    /** Returns the channel that lost its slot to this one, if any. */
+    private synchronized @Nullable Channel assignSlot(Slot slot, String owner) {
+        if (slot.owner == null) {
+            return null;
+        }
+        Channel replaced = null;
+        if (ANONYMOUS.equals(slot.owner) && ownedCount >= maxOwnedCount) {
+            SequencedSet<Slot> own = slotsByOwner.get(owner);
+            int newCount = own == null ? 1 : own.size() + 1;
+            var largest = slotsByOwner.values().stream().max(Comparator.comparingInt(Set::size));
+            if (largest.isEmpty() || largest.get().size() <= newCount) {
+                return null;
+            }
+            replaced = evictSlot(largest.get().getFirst());
+        }
+        evictSlot(slot);
+        slot.owner = owner;
+        slotsByOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(slot);
+        ownedCount++;
+        return replaced;
+    }
+
+    private synchronized Channel evictSlot(Slot slot) {
+        SequencedSet<Slot> owned = slotsByOwner.get(slot.owner);
+        if (owned == null) {
+            anonymousSlots.remove(slot);
+        } else {
+            ownedCount--;
+            owned.remove(slot);
+            if (owned.isEmpty()) {
+                slotsByOwner.remove(slot.owner);
+            }
+        }
+        slot.owner = null;
+        return slot.channel;
+    }
+
+    private final class Slot {
+        final Channel channel;
+
+        /** Null once the slot has left the table. */
+        volatile @Nullable String owner = ANONYMOUS;
+
+        Slot(Channel channel) {
+            this.channel = channel;
+        }
+
+        void setOwner(String newOwner) {
+            Channel replaced = newOwner.equals(owner) ? null : assignSlot(this, newOwner);
+            if (replaced != null) {
+                replaced.close();
+            }
+        }
+    }
+}
