@@ -79,6 +79,8 @@ final class SettingRules {
         addRange("checkpoint_interval_millis", 1, MAX_INT);
         addRange("scan_step_slots", 1, MAX_INT);
         addRange("hash_range_bits", 1, 40);
+        addRange("snapshot_min_lag_bytes", 0, MAX_LONG);
+        addRange("common_checkpoint_positions", 1, MAX_LONG);
         addRange("history_fetch_bytes", 1, 16 << 20);
         addRange("history_page_bytes", 1, 256 << 10);
         addRange("history_scrub_bytes_per_second", 0, MAX_LONG);

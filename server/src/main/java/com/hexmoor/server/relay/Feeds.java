@@ -150,7 +150,9 @@ final class Feeds {
         }
         if (!replica.accepted) {
             replica.accepted = true;
-            replica.addSection(FeedProtocol.SUBSCRIBED).writeVarint(replica.subscriptionNumber);
+            replica.addSection(FeedProtocol.SUBSCRIBED)
+                    .writeVarint(replica.subscriptionNumber)
+                    .writeVarint(window.getHead().position());
         }
         if (batch == null) {
             replica.backfillCursor = null;

@@ -4,10 +4,17 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.state.TableScan;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
+import com.hexmoor.server.replica.snapshot.OpenSnapshot;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +49,24 @@ final class Checkpointer {
     private long checkpointedDecidedCount;
     private long checkpointedOperationPosition;
     private long completedCount;
+    private final String idDirectory;
+    private byte[] confirmedIdManifest;
+    // Of the newest durable checkpoint; 0 without one.
+    private long checkpointPosition;
+    private long checkpointDecidedPosition;
+
     private @Nullable Attempt attempt;
 
-    Checkpointer(NodeRuntime runtime, LedgerEngine engine, History history, IdIndex idIndex, CheckpointStore store) {
+    Checkpointer(
+            NodeRuntime runtime,
+            LedgerEngine engine,
+            History history,
+            IdIndex idIndex,
+            CheckpointStore store,
+            String idDirectory,
+            byte[] idManifest) {
+        this.idDirectory = idDirectory;
+        confirmedIdManifest = idManifest;
         this.runtime = runtime;
         this.engine = engine;
         this.history = history;
@@ -52,12 +74,34 @@ final class Checkpointer {
         this.store = store;
         intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
         slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
+        checkpointPosition = engine.getCursor().position();
+        checkpointDecidedPosition = engine.getDecidedPosition();
         checkpointedOperationPosition = engine.getLastOperationPosition();
         scheduleNext();
     }
 
     long getCompletedCount() {
         return completedCount;
+    }
+
+    /** Opens the files that a restart would use now. Returns null without a checkpoint, and while one is in progress. */
+    @Nullable
+    OpenSnapshot openSnapshot() {
+        if (attempt != null || checkpointPosition == 0) {
+            return null;
+        }
+        var snapshot = new OpenSnapshot(
+                new SnapshotManifest(
+                        checkpointDecidedPosition,
+                        checkpointPosition,
+                        history.getEndPosition(),
+                        history.getByteCount(),
+                        new ArrayList<>()),
+                new ArrayList<>());
+        snapshot.addFiles(ReplicaPart.CHECKPOINTS, store.openSnapshotFiles());
+        snapshot.addFiles(ReplicaPart.IDS, openIdFiles());
+        snapshot.addFiles(ReplicaPart.HISTORY, history.openSnapshotFiles());
+        return snapshot;
     }
 
     /** Must be called between inputs, and not while the replica replays its own history. */
@@ -73,6 +117,18 @@ final class Checkpointer {
         return attempt == null ? nextStartNanos : attempt.advance(nowNanos);
     }
 
+    private List<SnapshotFile> openIdFiles() {
+        var files = new ArrayList<SnapshotFile>();
+        var manifest = new ByteReader(confirmedIdManifest);
+        manifest.readVarint();
+        manifest.readVarint();
+        for (; manifest.hasRemaining(); manifest.readVarint()) {
+            files.add(SnapshotFile.open(
+                    runtime.getDisk(), "%s/%016x.run".formatted(idDirectory, manifest.readVarint()), false));
+        }
+        return files;
+    }
+
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
     private void scheduleNext() {
         nextStartNanos =
@@ -82,6 +138,7 @@ final class Checkpointer {
     private final class Attempt {
         private final CheckpointStore.Writer writer;
         private final TableScan scan;
+        private final long decidedPosition = engine.getDecidedPosition();
         private final long historyPosition;
         private final ByteWriter engineState = new ByteWriter();
         private byte @Nullable [] idManifest;
@@ -118,6 +175,9 @@ final class Checkpointer {
                 writer.commit(new Metadata(historyPosition, idManifest, engineState.toByteArray()).encode(), () -> {
                     idIndex.confirmCheckpoint();
                     completedCount++;
+                    confirmedIdManifest = Objects.requireNonNull(idManifest);
+                    checkpointPosition = historyPosition;
+                    checkpointDecidedPosition = decidedPosition;
                     attempt = null;
                     scheduleNext();
                 });

@@ -29,6 +29,9 @@ final class FeedClient {
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
     private boolean accepted;
+    /** The relay's position when it accepted the subscription. */
+    private long acceptedPosition;
+
     private long nextSubscribeNanos;
 
     FeedClient(int ledger, long maxInboxBytes) {
@@ -38,6 +41,11 @@ final class FeedClient {
 
     boolean isFed() {
         return source != null && accepted;
+    }
+
+    /** Returns whether a replica at executedPosition has executed the backlog that its subscription started with. */
+    boolean isCaughtUp(long executedPosition) {
+        return isFed() && executedPosition >= acceptedPosition;
     }
 
     /** Forgets the state that belonged to a replica that is being rebuilt. */
@@ -82,6 +90,7 @@ final class FeedClient {
             case FeedProtocol.SUBSCRIBED -> {
                 if (message.readVarint() == subscriptionNumber && relay == source) {
                     accepted = true;
+                    acceptedPosition = message.readVarint();
                     replica.catchUp.finish();
                 }
             }

@@ -2,9 +2,10 @@ package com.hexmoor.server.replica;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.replica.recovery.Fragments;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -21,9 +22,9 @@ public final class LedgerNode implements Node {
 
     private final NodeRuntime runtime;
     private final NodeServices services;
-    private final Fragments fragments = new Fragments();
+
     private final List<ReplicaHost> hosts = new ArrayList<>();
-    private final @Nullable ReplicaHost[] hostsByLedger;
+    private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
     private final List<NodeConfig> sequencers;
 
     private final RelayConnections relays;
@@ -37,14 +38,7 @@ public final class LedgerNode implements Node {
         services = NodeServices.create(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         diskReserveBytes = DiskReserve.getBytes(runtime);
-        hostsByLedger = new ReplicaHost[runtime.getCluster().ledgers().size()];
-
-        NodeConfig self = runtime.getSelf();
-        for (int ledger : self.ledgers()) {
-            var host = new ReplicaHost(runtime, ledger, services);
-            hosts.add(host);
-            hostsByLedger[ledger] = host;
-        }
+        openHosts();
         relays = new RelayConnections(runtime);
     }
 
@@ -60,25 +54,37 @@ public final class LedgerNode implements Node {
             return;
         }
         switch (type) {
-            case MessageType.FRAGMENT -> {
-                ByteReader whole = fragments.addFragment(link, message);
-                if (whole != null) {
-                    onMessage(link, whole);
-                }
-            }
             case MessageType.LOG_END -> {
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
             }
-            default -> getHost(message.readVarintAsInt()).onMessage(link, type, message, nowNanos);
+            default -> { // The sender's configuration may be older, and still place the ledger here.
+                ReplicaHost host = hostsByLedger[message.readVarintAsInt()];
+                if (host != null) {
+                    host.onMessage(link, type, message, nowNanos);
+                }
+            }
         }
     }
 
     @Override
     public void onClosed(Link link) {
-        // doWork, which follows, finds the other users of link.
-        fragments.onClosed(link);
+        // doWork, which follows, finds the closed links.
+    }
+
+    @Override
+    public void onClusterChanged(ClusterConfig previous) {
+        for (ReplicaHost host : List.copyOf(hosts)) {
+            if (!runtime.getSelf().ledgers().contains(host.ledger)) {
+                hosts.remove(host);
+                hostsByLedger[host.ledger] = null;
+                host.deleteReplica();
+            }
+        }
+        openHosts();
+        relays.updateConfiguration();
+        nextHousekeepingNanos = 0;
     }
 
     @Override
@@ -122,6 +128,16 @@ public final class LedgerNode implements Node {
                         .orElse(0),
                 hosts.stream().map(ReplicaHost::getStatus).toList(),
                 problems);
+    }
+
+    private void openHosts() {
+        for (int ledger : runtime.getSelf().ledgers()) {
+            if (hostsByLedger[ledger] == null) {
+                var host = new ReplicaHost(runtime, ledger, services);
+                hosts.add(host);
+                hostsByLedger[ledger] = host;
+            }
+        }
     }
 
     private long addReports(long nowNanos) {

@@ -13,6 +13,8 @@ import com.hexmoor.server.replica.recovery.HistoryServer;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.OutcomeServer;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
+import com.hexmoor.server.replica.snapshot.SnapshotServer;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -37,6 +39,7 @@ final class Replica implements ReplicaView {
     final OutcomeRepair repair;
     final OutcomeServer outcomeServer;
     final Checkpointer checkpointer;
+    final SnapshotServer snapshotServer;
     final HistoryScrubber scrubber;
     final ReplicaQueries queries;
 
@@ -57,17 +60,20 @@ final class Replica implements ReplicaView {
         long memoryBytes = (long) (runtime.getMemoryBytes() * estimateMemoryShare(runtime, ledger));
 
         var accounts = new Accounts(runtime);
-        checkpoints = new CheckpointStore(runtime, directory.getCheckpointDirectory());
+        checkpoints = new CheckpointStore(runtime, directory.getDirectory(ReplicaPart.CHECKPOINTS));
         byte[] stored = checkpoints.load(accounts::restoreAccount);
         Checkpointer.Metadata metadata = stored == null ? null : Checkpointer.Metadata.decode(stored);
         accounts.markCheckpointed();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
         long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
         idIndex = new IdIndex(
-                runtime, directory.getIdDirectory(), metadata == null ? null : metadata.idManifest(), idMemoryBytes);
+                runtime,
+                directory.getDirectory(ReplicaPart.IDS),
+                metadata == null ? null : metadata.idManifest(),
+                idMemoryBytes);
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
-            history = new History(runtime, directory.getHistoryDirectory(), checkpointPosition);
+            history = new History(runtime, directory.getDirectory(ReplicaPart.HISTORY), checkpointPosition);
         } catch (CorruptDataException exception) {
             idIndex.close();
             throw exception;
@@ -97,8 +103,16 @@ final class Replica implements ReplicaView {
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
-        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints);
+        checkpointer = new Checkpointer(
+                runtime,
+                engine,
+                history,
+                idIndex,
+                checkpoints,
+                directory.getDirectory(ReplicaPart.IDS),
+                metadata == null ? new byte[0] : metadata.idManifest());
         scrubber = new HistoryScrubber(runtime, history);
+        snapshotServer = new SnapshotServer(runtime, ledger, checkpointer::openSnapshot, services.transfers());
         queries = new ReplicaQueries(runtime, this, services.queryQueues());
     }
 
@@ -123,6 +137,7 @@ final class Replica implements ReplicaView {
         long deadline = input.doWork(nowNanos, diskFull);
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
+        snapshotServer.doWork(nowNanos);
         if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
             deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
@@ -144,6 +159,7 @@ final class Replica implements ReplicaView {
     void close() {
         queries.close();
         historyServer.close();
+        snapshotServer.close();
         history.close();
         idIndex.close();
         checkpoints.close();

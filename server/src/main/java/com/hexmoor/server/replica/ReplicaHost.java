@@ -8,16 +8,19 @@ import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.replica.recovery.SiblingStatus;
+import com.hexmoor.server.replica.snapshot.SnapshotClient;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +35,13 @@ final class ReplicaHost {
 
     private final String code;
     private final ReplicaDirectory directory;
-    private Replica replica;
+    private final SnapshotClient snapshots;
+    /** Null only while its successor opens, so that the heap never holds both. */
+    private @Nullable Replica replica;
+
     private DurabilityTarget durabilityTarget;
     private long rebuildCount;
-
-    /** The position that the replica had reached when it was first fed; -1 until then. */
-    private long caughtUpPosition = -1;
+    private long snapshotCount;
 
     ReplicaHost(NodeRuntime runtime, int ledger, NodeServices services) {
         this.runtime = runtime;
@@ -48,22 +52,36 @@ final class ReplicaHost {
         feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
-        try {
-            replica = new Replica(runtime, ledger, directory, services);
-        } catch (CorruptDataException cause) {
-            replica = startRebuild(cause);
-        }
-        registerMetrics();
+        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
+        openReplica();
+        new ReplicaMetrics(runtime, code, this).registerMetrics();
     }
 
     Replica getReplica() {
-        return replica;
+        return Objects.requireNonNull(replica);
+    }
+
+    long getRebuildCount() {
+        return rebuildCount;
+    }
+
+    long getSnapshotCount() {
+        return snapshotCount;
+    }
+
+    /** Ends this node's copy of the ledger for good. */
+    void deleteReplica() {
+        snapshots.cancel("the ledger has moved");
+        getReplica().close();
+        feed.reset();
+        directory.startGeneration();
+        services.fileQueue().execute(directory.takeDeletionTask(), () -> {});
     }
 
     /** Runs action on the replica, and starts a rebuild if it finds corruption. */
     void run(Consumer<Replica> action) {
         try {
-            action.accept(replica);
+            action.accept(getReplica());
         } catch (CorruptDataException cause) {
             rebuild(cause);
         }
@@ -71,12 +89,18 @@ final class ReplicaHost {
 
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         try {
-            replica.expediteSync(durabilityTarget.getPosition());
-            long deadline = replica.doWork(nowNanos, diskFull);
-            feed.publish(replica);
-            updateCaughtUpPosition();
+            getReplica().expediteSync(durabilityTarget.getPosition());
+            long deadline = getReplica().doWork(nowNanos, diskFull);
+            feed.publish(getReplica());
+
             cleanup.doWork(nowNanos, isDurable(), diskLow);
-            return Math.min(deadline, feed.maintainSubscription(replica, preferredRelay, nowNanos));
+            deadline = Math.min(deadline, feed.maintainSubscription(getReplica(), preferredRelay, nowNanos));
+            if (snapshots.doWork(nowNanos, getReplica().catchUp, getHistoryBytes(), diskLow)) {
+                installSnapshot();
+                return nowNanos;
+            }
+            getReplica().catchUp.setSuspended(snapshots.isCopying());
+            return deadline;
         } catch (CorruptDataException cause) {
             rebuild(cause);
             return nowNanos;
@@ -92,7 +116,14 @@ final class ReplicaHost {
                 case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
                 case MessageType.HISTORY -> current.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
                 case MessageType.FETCH_POSITION -> onFetchPosition(link);
-                case MessageType.POSITION -> onPosition(link, message);
+                case MessageType.POSITION -> onPosition(link, SiblingStatus.decode(message));
+                case MessageType.OPEN_SNAPSHOT ->
+                    current.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
+                case MessageType.FETCH_SNAPSHOT_RANGE -> current.snapshotServer.onFetchRange(link, message, nowNanos);
+                case MessageType.CLOSE_SNAPSHOT -> current.snapshotServer.onCloseSnapshot(link);
+                case MessageType.SNAPSHOT_MANIFEST ->
+                    snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
+                case MessageType.SNAPSHOT_RANGE -> snapshots.onRange(link, message);
                 case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.QUERY -> current.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);
@@ -101,16 +132,16 @@ final class ReplicaHost {
     }
 
     private void onFetchPosition(Link link) {
-        link.send(new ByteWriter()
-                .writeByte(MessageType.POSITION)
-                .writeVarint(ledger)
-                .writeVarint(replica.getExecutedPosition())
-                .writeBoolean(isReady()));
+        var status = new SiblingStatus(isReady(), getHistoryBytes(), createReport(true));
+        MessageFragments.sendMessage(
+                link,
+                status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
     }
 
-    private void onPosition(Link link, ByteReader message) {
-        replica.catchUp.onPosition(link, message.readVarint());
-        if (message.readBoolean()) {
+    private void onPosition(Link link, SiblingStatus status) {
+        getReplica().catchUp.onPosition(link, status.report().executedPosition());
+        snapshots.onSiblingStatus(link.getPeer(), status);
+        if (status.isReady()) {
             cleanup.onSiblingReady(link.getPeer());
         }
     }
@@ -121,37 +152,37 @@ final class ReplicaHost {
 
     /** Returns whether the disk holds everything that an earlier run of this node may have reported durable. */
     boolean isDurable() {
-        return replica.getDurablePosition() >= durabilityTarget.getPosition();
+        return getReplica().getDurablePosition() >= durabilityTarget.getPosition();
     }
 
     ReplicaReport createReport(boolean hasDiskSpace) {
-        return replica.createReport(hasDiskSpace && isDurable());
+        return getReplica().createReport(hasDiskSpace && isDurable());
     }
 
     boolean isReady() {
-        return isDurable()
-                && feed.isFed()
-                && caughtUpPosition >= 0
-                && replica.getExecutedPosition() >= caughtUpPosition;
+        return isDurable() && feed.isCaughtUp(getReplica().getExecutedPosition());
     }
 
     NodeStatus.Replica getStatus() {
-        LedgerEngine engine = replica.engine;
+        LedgerEngine engine = getReplica().engine;
         return new NodeStatus.Replica(
                 code, engine.getDecidedPosition(), engine.getStateHash(), engine.getUndecidedCount());
     }
 
     void addProblems(List<String> problems, long nowNanos) {
-        String catchUpProblem = replica.catchUp.getProblem();
-        var oldest = replica.engine.getOldestUndecided();
-        if (replica.isRecovering()) {
-            problems.add(code + " is replaying its history, at position " + replica.getExecutedPosition());
+        String catchUpProblem = getReplica().catchUp.getProblem();
+        var oldest = getReplica().engine.getOldestUndecided();
+        if (getReplica().isRecovering()) {
+            problems.add(code + " is replaying its history, at position "
+                    + getReplica().getExecutedPosition());
+        } else if (snapshots.isCopying()) {
+            problems.add(code + " is copying a snapshot: " + snapshots.describeProgress());
         } else if (catchUpProblem != null) {
             problems.add(code + " cannot catch up: " + catchUpProblem);
         } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
             problems.add(code + " waits for two sequencers to report the end of the log");
         } else if (!isReady()) {
-            problems.add(code + " is catching up, at position " + replica.getExecutedPosition());
+            problems.add(code + " is catching up, at position " + getReplica().getExecutedPosition());
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
                     .map(oldest::getParticipant)
@@ -159,73 +190,55 @@ final class ReplicaHost {
                     .mapToObj(runtime.getCluster().ledgers()::get)
                     .toList();
             problems.add("%s has %d undecided operations; the oldest, at position %d, waits for one of %s"
-                    .formatted(code, replica.engine.getUndecidedCount(), oldest.position, ledgers));
+                    .formatted(code, getReplica().engine.getUndecidedCount(), oldest.position, ledgers));
         }
     }
 
-    private void updateCaughtUpPosition() {
-        if (!feed.isFed()) {
-            caughtUpPosition = -1;
-        } else if (caughtUpPosition < 0) {
-            caughtUpPosition = replica.inbox.getCursor().position();
+    private long getHistoryBytes() {
+        return getReplica().getHistory().getByteCount();
+    }
+
+    private void openReplica() {
+        try {
+            replica = createReplica();
+        } catch (CorruptDataException cause) {
+            startRebuild(cause);
+        }
+    }
+
+    private void closeReplica() {
+        snapshots.cancel("the replica rebuilds");
+        getReplica().close();
+        replica = null;
+        feed.reset();
+    }
+
+    private void installSnapshot() {
+        closeReplica();
+        try {
+            replica = directory.adoptNextGeneration(this::createReplica);
+            snapshotCount++;
+            runtime.log(Level.INFO, "snapshot_installed", "ledger", code, "position", replica.getExecutedPosition());
+        } catch (CorruptDataException cause) {
+            snapshots.rejectCopy(String.valueOf(cause.getMessage()));
+            openReplica();
         }
     }
 
     private void rebuild(CorruptDataException cause) {
-        replica.close();
-        feed.reset();
-        caughtUpPosition = -1;
-        durabilityTarget = new DurabilityTarget(runtime);
-        replica = startRebuild(cause);
+        closeReplica();
+        startRebuild(cause);
     }
 
-    private Replica startRebuild(CorruptDataException cause) {
+    private void startRebuild(CorruptDataException cause) {
         runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
         rebuildCount++;
+        durabilityTarget = new DurabilityTarget(runtime);
         directory.startGeneration();
+        replica = createReplica();
+    }
+
+    private Replica createReplica() {
         return new Replica(runtime, ledger, directory, services);
-    }
-
-    private void registerMetrics() {
-        register("executed_position", "The last position executed.", () -> replica.getExecutedPosition());
-        register("decided_position", "The position through which all is decided.", () -> replica.getDecidedPosition());
-        register(
-                "durable_position",
-                "The position through which the history is durable.",
-                () -> replica.getDurablePosition());
-        register("decided_total", "Operations decided.", () -> replica.engine.getDecidedCount());
-        register(
-                "waiting_transfers",
-                "Executed operations that are undecided.",
-                () -> replica.engine.getUndecidedCount());
-        register(
-                "deferred_reads_total",
-                "Queue entries published in chains.",
-                () -> replica.engine.getPublishedEntryCount());
-        register(
-                "repair_rounds_total", "Rounds of direct requests for outcomes.", () -> replica.repair.getRoundCount());
-        register("checkpoints_total", "Checkpoints completed.", () -> replica.checkpointer.getCompletedCount());
-        register(
-                "scrubs_total",
-                "Complete verifications of the history.",
-                () -> replica.scrubber.getCompletedPassCount());
-        register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> rebuildCount);
-        register(
-                "id_filter_bytes",
-                "The heap that the id filter uses; it grows up to a budget.",
-                () -> replica.idIndex.getStatistics().filterBytes());
-        register(
-                "id_run_reads_total",
-                "Disk reads of the id index, for old duplicates and for the filter's false positives.",
-                () -> replica.idIndex.getStatistics().runReadCount());
-        register("inbox_bytes", "Received input that is not yet executed.", () -> replica.inbox.getByteCount());
-        register(
-                "history_bytes",
-                "The size of the history.",
-                () -> replica.getHistory().getByteCount());
-    }
-
-    private void register(String name, String help, DoubleSupplier value) {
-        runtime.registerMetric("hexmoor_replica_" + name, help, value, "ledger", code);
     }
 }

@@ -98,6 +98,13 @@ public final class CheckpointStore {
         return activeWriter;
     }
 
+    /** Opens the files of the newest checkpoint. No checkpoint may be in progress. */
+    public List<SnapshotFile> openSnapshotFiles() {
+        return listCommittedFiles().stream()
+                .map(name -> SnapshotFile.open(disk, directory + "/" + name, false))
+                .toList();
+    }
+
     /** Abandons an uncommitted checkpoint. No file is created, renamed or deleted after this returns. */
     public void close() {
         queue.close();
@@ -229,7 +236,8 @@ public final class CheckpointStore {
         return block.writeByte(type);
     }
 
-    private static byte[] readFile(DiskFile file, String path, long expectedSequence, AccountVisitor visitor) {
+    /** Visits the accounts of one file, and returns its metadata. */
+    public static byte[] readFile(DiskFile file, String path, long expectedSequence, AccountVisitor visitor) {
         for (long offset = 0; ; ) {
             byte[] block = ChecksummedBlock.read(file, path, offset);
             offset += block.length;

@@ -22,7 +22,7 @@ public final class FeedProtocol {
     /** Feed: varint position, then pairs of varint token and varint account. */
     public static final int READ_BALANCES = 3;
 
-    /** Feed: varint subscription number. Slices follow from the subscribed cursor. */
+    /** Feed: varint subscription number, varint position of the relay. Slices follow from the subscribed cursor. */
     public static final int SUBSCRIBED = 4;
     /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
     public static final int SUBSCRIPTION_ENDED = 5;

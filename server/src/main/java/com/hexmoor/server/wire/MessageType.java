@@ -72,7 +72,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int FETCH_POSITION = 67;
 
-    /** Reply to FETCH_POSITION: varint ledger, varint executed position, boolean whether it is ready. */
+    /** Reply to FETCH_POSITION: varint ledger, boolean isReady, varint history size, a {@link ReplicaReport}. */
     public static final int POSITION = 68;
 
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
@@ -99,8 +99,20 @@ public final class MessageType {
     /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
     public static final int LOG_END = 91;
 
-    /** Between ledger nodes: boolean whether it is the last, then the next bytes of another message. */
-    public static final int FRAGMENT = 92;
+    /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */
+    public static final int OPEN_SNAPSHOT = 92;
+
+    /** Reply to OPEN_SNAPSHOT: varint ledger, varint request id, manifest. */
+    public static final int SNAPSHOT_MANIFEST = 93;
+
+    /** Replica to sibling: the varints ledger, file index in the manifest, file offset and byte count. */
+    public static final int FETCH_SNAPSHOT_RANGE = 94;
+
+    /** A piece of the reply to FETCH_SNAPSHOT_RANGE: the varints ledger, request id, file index and offset, then bytes. */
+    public static final int SNAPSHOT_RANGE = 95;
+
+    /** Replica to sibling: varint ledger. */
+    public static final int CLOSE_SNAPSHOT = 96;
 
     private MessageType() {}
 }

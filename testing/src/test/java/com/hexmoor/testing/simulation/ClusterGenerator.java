@@ -26,12 +26,14 @@ final class ClusterGenerator {
     private static final long SCALE_OUT_SALT = 17L << 40;
 
     private static final long MESSAGE_LIMIT_SALT = 19L << 40;
+    private static final long RECOVERY_SALT = 41L << 40;
     private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0;
 
     /** An override that only the simulator has: the size limit of a message between nodes. */
     private static final String MAX_MESSAGE_BYTES = "max_message_bytes";
 
     private final RandomChoices messageLimitRandom;
+    private final RandomChoices recoveryRandom;
     private final RandomChoices random;
 
     /** A separate source, so that a seed without scale-out features has the same draws as if they did not exist. */
@@ -41,6 +43,7 @@ final class ClusterGenerator {
 
     ClusterGenerator(RandomChoices random, long seed) {
         this.random = random;
+        recoveryRandom = new RandomChoices(new SplittableRandom(seed ^ RECOVERY_SALT).split());
         messageLimitRandom = new RandomChoices(new SplittableRandom(seed ^ MESSAGE_LIMIT_SALT).split());
         scaleOutRandom = new RandomChoices(new SplittableRandom(seed ^ SCALE_OUT_SALT).split());
     }
@@ -59,6 +62,7 @@ final class ClusterGenerator {
                 random.drawInt(needsStandby ? 1 : 0, 2),
                 leafRelaysPerZone);
         drawSettings(scenario);
+        drawRecoverySettings();
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
         var cluster = new SimulatedCluster(
@@ -136,6 +140,12 @@ final class ClusterGenerator {
             // Without a reserve, a full disk fails a write instead of causing refusals.
             settings.put("replica_disk_reserve_bytes", "0");
             settings.put("log_minimum_free_bytes", "0");
+        }
+    }
+
+    private void drawRecoverySettings() {
+        if (recoveryRandom.drawChance(0.7)) {
+            settings.put("snapshot_min_lag_bytes", Long.toString(recoveryRandom.drawLogUniform(1, 3000)));
         }
     }
 

@@ -37,6 +37,7 @@ public final class CatchUp {
     private @Nullable SiblingPositions positions;
 
     private @Nullable Request pending;
+    private boolean isSuspended;
     private int sequencerIndex;
     private int failedSliceCount;
     private long nextSliceNanos;
@@ -56,16 +57,36 @@ public final class CatchUp {
         this.ledger = ledger;
         this.inbox = inbox;
         this.peers = peers;
-        windowBytes = getWindowBytes(runtime, memoryBytes);
+        windowBytes = (int) Math.min(
+                runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20),
+                Math.max(4096, memoryBytes / 32));
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         // A sequencer serves one slice at a time, and every replica may need the log at once.
         sequencerIndex = runtime.getSelf().zone() % sequencers.size();
     }
 
-    static int getWindowBytes(NodeRuntime runtime, long memoryBytes) {
-        return (int) Math.min(
-                runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20),
-                Math.max(4096, memoryBytes / 32));
+    public int getWindowBytes() {
+        return windowBytes;
+    }
+
+    /** Returns false while the replica replays its own history or follows a relay. */
+    public boolean isActive() {
+        return positions != null;
+    }
+
+    /** Returns the end of the input that the replica has received. */
+    public long getPosition() {
+        return inbox.getCursor().position();
+    }
+
+    /** Returns whether a sibling has reported position or a later one, or may still do so in its first reply. */
+    public boolean maySiblingHave(long position) {
+        return positions != null && (positions.isAwaitingFirstReplies(activeNanos) || positions.hasSiblingAt(position));
+    }
+
+    /** Stops or resumes the requests for input; the polls of the siblings continue. */
+    public void setSuspended(boolean isSuspended) {
+        this.isSuspended = isSuspended;
     }
 
     /** Returns why the last attempts failed, if an operator should know. */
@@ -102,7 +123,7 @@ public final class CatchUp {
         if (pending != null && (nowNanos >= pending.deadlineNanos || !pending.link.isOpen())) {
             abandonRequest(pending, positions, nowNanos);
         }
-        if (pending == null && inbox.getByteCount() < windowBytes) {
+        if (!isSuspended && pending == null && inbox.getByteCount() < windowBytes) {
             pending = sendRequest(positions, nowNanos);
         }
         boolean hasFailed = pending != null && !pending.link.isOpen();

@@ -1,8 +1,11 @@
 package com.hexmoor.server.replica.recovery;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.storage.history.Version1History;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaDirectory {
     private static final String MARKER_PREFIX = "generation-";
-    private static final String HISTORY = "history";
-    private static final String IDS = "ids";
-    private static final String CHECKPOINTS = "checkpoints";
 
     private final Disk disk;
     private final String root;
@@ -29,36 +29,49 @@ public final class ReplicaDirectory {
         } else {
             generation = generations.getLast();
             hasEarlierGeneration = generations.size() > 1;
+            clearNextGeneration();
         }
-        if (Version1History.isPresent(disk, getHistoryDirectory())) {
-            addGeneration();
+        if (Version1History.isPresent(disk, getDirectory(ReplicaPart.HISTORY))) {
+            generation++;
+            writeMarker();
             hasEarlierGeneration = true;
         }
     }
 
     /** Returns the history that this generation migrates, if any. A rebuild does not use it again, as it may be the cause. */
     public @Nullable Version1History openMigratedHistory() {
-        String previous = getDirectory(HISTORY, generation - 1);
+        String previous = getDirectory(ReplicaPart.HISTORY, generation - 1);
         return Version1History.isPresent(disk, previous) ? new Version1History(disk, previous) : null;
     }
 
-    public String getHistoryDirectory() {
-        return getDirectory(HISTORY, generation);
+    public String getDirectory(ReplicaPart part) {
+        return getDirectory(part, generation);
     }
 
-    public String getIdDirectory() {
-        return getDirectory(IDS, generation);
-    }
-
-    public String getCheckpointDirectory() {
-        return getDirectory(CHECKPOINTS, generation);
-    }
-
+    /** Switches to an empty generation. */
     public void startGeneration() {
-        List<Integer> earlier = listGenerations();
-        addGeneration();
-        hasEarlierGeneration = !earlier.isEmpty();
-        earlier.stream().skip(1).forEach(this::deleteGeneration);
+        clearNextGeneration();
+        generation++;
+        commitGeneration();
+    }
+
+    /** Deletes what an abandoned copy of a snapshot has left, and returns the location for the next one. */
+    public Generation clearNextGeneration() {
+        deleteFiles(generation + 1);
+        return new Generation(root, generation + 1);
+    }
+
+    /** Switches to the copied snapshot in the next generation, unless openReplica throws CorruptDataException on it. */
+    public <T> T adoptNextGeneration(Supplier<T> openReplica) {
+        generation++;
+        try {
+            T replica = openReplica.get();
+            commitGeneration();
+            return replica;
+        } catch (CorruptDataException exception) {
+            generation--;
+            throw exception;
+        }
     }
 
     boolean hasEarlierGenerations() {
@@ -66,7 +79,7 @@ public final class ReplicaDirectory {
     }
 
     /** Returns a task for any thread that deletes the earlier generations, which the caller must run. */
-    Runnable takeDeletionTask() {
+    public Runnable takeDeletionTask() {
         hasEarlierGeneration = false;
         int keptGeneration = generation;
         return () -> listGenerations().stream()
@@ -74,18 +87,36 @@ public final class ReplicaDirectory {
                 .forEach(this::deleteGeneration);
     }
 
-    private void addGeneration() {
-        generation++;
+    private void commitGeneration() {
+        List<Integer> earlier = listGenerations();
+        Arrays.stream(ReplicaPart.values())
+                .map(this::getDirectory)
+                .filter(directory -> !disk.list(directory).isEmpty())
+                .forEach(disk::syncDirectory);
+        writeMarker();
+        hasEarlierGeneration = !earlier.isEmpty();
+        earlier.stream().skip(1).forEach(this::deleteGeneration);
+    }
+
+    private void writeMarker() {
         disk.open(root + "/" + MARKER_PREFIX + generation).close();
         disk.syncDirectory(root);
     }
 
     private void deleteGeneration(int deleted) {
-        for (String part : List.of(HISTORY, IDS, CHECKPOINTS)) {
-            String directory = getDirectory(part, deleted);
-            disk.list(directory).forEach(name -> disk.delete(directory + "/" + name));
-        }
+        deleteFiles(deleted);
         disk.delete(root + "/" + MARKER_PREFIX + deleted);
+    }
+
+    private void deleteFiles(int deleted) {
+        for (ReplicaPart part : ReplicaPart.values()) {
+            String directory = getDirectory(part, deleted);
+            List<String> names = disk.list(directory);
+            if (!names.isEmpty()) {
+                names.forEach(name -> disk.delete(directory + "/" + name));
+                disk.syncDirectory(directory);
+            }
+        }
     }
 
     private List<Integer> listGenerations() {
@@ -96,7 +127,7 @@ public final class ReplicaDirectory {
                 .toList();
     }
 
-    private String getDirectory(String part, int partGeneration) {
-        return root + "/" + part + "-" + partGeneration;
+    private String getDirectory(ReplicaPart part, int partGeneration) {
+        return new Generation(root, partGeneration).getDirectory(part);
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Polls a replica's siblings for their executed positions, during one catch-up. */
-final class SiblingPositions {
+public final class SiblingPositions {
     private static final long POLL_INTERVAL_NANOS = 100_000_000;
     private static final long MAX_QUEUED_BYTES = 64 << 10;
 
@@ -38,7 +38,7 @@ final class SiblingPositions {
         request.writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
     }
 
-    static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
+    public static List<NodeConfig> findSiblings(NodeRuntime runtime, int ledger) {
         return runtime.getCluster().findReplicas(ledger).stream()
                 .filter(node -> node.index() != runtime.getSelf().index())
                 .toList();
@@ -83,6 +83,10 @@ final class SiblingPositions {
         if (sibling != null) {
             sibling.excludedUntilNanos = untilNanos;
         }
+    }
+
+    boolean hasSiblingAt(long position) {
+        return siblingsByNode.values().stream().anyMatch(sibling -> sibling.position >= position);
     }
 
     /** Returns whether a sibling may still send its first position. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  */
 public final class TransferQueue {
     /** One request, whose reply has one or more pieces. */
-    interface Transfer {
+    public interface Transfer {
         Link getLink();
 
         /** Returns false after the last piece, and once the request is obsolete or its replica has closed. */
@@ -47,7 +48,7 @@ public final class TransferQueue {
                 "hexmoor_recovery_sent_bytes_total", "Bytes sent to recovering siblings.", () -> sentBytes);
     }
 
-    void addTransfer(Transfer transfer) {
+    public void addTransfer(Transfer transfer) {
         waiting.add(transfer);
     }
 
@@ -76,7 +77,7 @@ public final class TransferQueue {
     }
 
     private void sendPiece(Transfer transfer, ByteWriter piece) {
-        Fragments.sendMessage(transfer.getLink(), piece);
+        MessageFragments.sendMessage(transfer.getLink(), piece);
         sentBytes += piece.getLength();
         nextReadNanos = Math.max(nextReadNanos, runtime.getNanoTime() - BURST_NANOS)
                 + piece.getLength() * 1_000_000_000L / bytesPerSecond;

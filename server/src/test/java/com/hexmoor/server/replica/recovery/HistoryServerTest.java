@@ -17,7 +17,6 @@ import com.hexmoor.server.wire.MessageType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -97,19 +96,15 @@ class HistoryServerTest {
             for (int ledger = 0; ledger < LEDGER_COUNT; ledger++) {
                 requestLink.send(HistoryServer.encodeRequest(ledger, 0, 4 << 20));
             }
-            var fragments = new Fragments();
-            return new ScriptedNode((link, message) -> receiveMessage(fragments, link, message));
+
+            return new ScriptedNode((_, message) -> receivePiece(message));
         });
     }
 
-    private void receiveMessage(Fragments fragments, Link link, ByteReader message) {
-        if (message.readByte() == MessageType.HISTORY) {
-            Inbox inbox = inboxes.get(message.readVarintAsInt());
-            HistoryPiece piece = HistoryPiece.decode(message);
-            inbox.addHistory(piece.afterPosition(), piece.records());
-        } else {
-            Optional.ofNullable(fragments.addFragment(link, message))
-                    .ifPresent(whole -> receiveMessage(fragments, link, whole));
-        }
+    private void receivePiece(ByteReader message) {
+        assertThat(message.readByte()).isEqualTo(MessageType.HISTORY);
+        Inbox inbox = inboxes.get(message.readVarintAsInt());
+        HistoryPiece piece = HistoryPiece.decode(message);
+        inbox.addHistory(piece.afterPosition(), piece.records());
     }
 }

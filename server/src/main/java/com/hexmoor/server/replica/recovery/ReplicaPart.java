@@ -1,0 +1,23 @@
+package com.hexmoor.server.replica.recovery;
+
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.storage.history.History;
+
+/** A store of a replica, which has a directory of its own in each generation. */
+public enum ReplicaPart {
+    HISTORY,
+    IDS,
+    CHECKPOINTS;
+
+    /** Reads the whole copy of a file of this store, and throws CorruptDataException if it is damaged. */
+    public void verifyFile(DiskFile file, String path, boolean isCanonical) {
+        if (this == HISTORY) {
+            History.verifySnapshotFile(file, path, isCanonical);
+            return;
+        }
+        for (long fileOffset = 0; fileOffset < file.getSize(); ) {
+            fileOffset += ChecksummedBlock.read(file, path, fileOffset).length;
+        }
+    }
+}

@@ -1,0 +1,254 @@
+package com.hexmoor.server.replica.snapshot;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.replica.recovery.SiblingPositions;
+import com.hexmoor.server.replica.recovery.SiblingStatus;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.DiskReserve;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ReplicaReport;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a replica that is behind copies a snapshot instead of executing what it lacks, and runs that copy.
+ * The replica's own files stay in use until the copy is complete and verified.
+ */
+public final class SnapshotClient {
+    private static final long REQUEST_INTERVAL_NANOS = 2_000_000_000;
+    private static final long EXCLUSION_NANOS = 10_000_000_000L;
+    /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
+    private static final int EXECUTION_COST = 3;
+
+    private final NodeRuntime runtime;
+    private final int ledger;
+    private final ReplicaDirectory directory;
+    private final PeerLinks links;
+    private final long minLagBytes;
+    /** By node index, for the current catch-up. */
+    private final Map<Integer, SiblingStatus> statuses = new TreeMap<>();
+
+    private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
+    private final List<Link> askedLinks = new ArrayList<>();
+    private final Map<Link, SiblingSource> sources = new HashMap<>();
+
+    private long requestNanos;
+    private int primaryNode;
+    private long positionAtRequest = -1;
+    /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
+    private boolean isCatchUpStalled;
+
+    private @Nullable SnapshotDownload download;
+
+    public SnapshotClient(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks links) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.directory = directory;
+        this.links = links;
+        minLagBytes = runtime.getCluster().settings().getLong("snapshot_min_lag_bytes", 4 << 20);
+    }
+
+    public boolean isCopying() {
+        return download != null;
+    }
+
+    /** Returns the progress of the copy, or null if there is none. */
+    public @Nullable String describeProgress() {
+        return download == null
+                ? null
+                : download.getWrittenBytes() + " of " + download.getManifest().getFileBytes() + " bytes";
+    }
+
+    public void onSiblingStatus(int node, SiblingStatus status) {
+        statuses.put(node, status);
+    }
+
+    /** historyBytes is the size of the replica's own history. */
+    public void onManifest(Link link, ByteReader message, CatchUp catchUp, long historyBytes) {
+        if (message.readVarint() != requestNanos || !askedLinks.contains(link)) {
+            return;
+        }
+        var source = new SiblingSource(link, SnapshotManifest.decode(message));
+        sources.put(link, source);
+        if (download != null) {
+            download.addSource(source);
+        } else if (runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
+                && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
+            primaryNode = link.getPeer();
+            startDownload(source.manifest, source, catchUp);
+        }
+    }
+
+    public void onRange(Link link, ByteReader message) {
+        SiblingSource source = sources.get(link);
+        if (message.readVarint() == requestNanos && source != null && download != null) {
+            download.onRange(
+                    source, source.manifest.files().get(message.readVarintAsInt()), message.readVarint(), message);
+        }
+    }
+
+    /** Starts a copy, while there is none. */
+    public SnapshotDownload startDownload(SnapshotManifest manifest, SnapshotDownload.Source primary, CatchUp catchUp) {
+        runtime.log(
+                Level.INFO,
+                "snapshot_started",
+                "ledger",
+                getCode(),
+                "position",
+                manifest.checkpointPosition(),
+                "bytes",
+                manifest.getFileBytes());
+        download = new SnapshotDownload(
+                runtime, directory.clearNextGeneration(), manifest, primary, catchUp.getWindowBytes());
+        return download;
+    }
+
+    /** Returns true, once, when the next generation holds a snapshot that is ahead of all that the replica has. */
+    public boolean doWork(long nowNanos, CatchUp catchUp, long historyBytes, boolean isDiskLow) {
+        if (!catchUp.isActive()) {
+            cancel("the replica follows a relay");
+            statuses.clear();
+        } else if (isDiskLow || hasDisagreement()) {
+            cancel(isDiskLow ? "the disk is nearly full" : "the state hashes of two siblings differ");
+        } else if (download != null) {
+            return advanceDownload(download, catchUp.getPosition(), nowNanos);
+        } else if ((requestNanos == 0 || nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS)
+                && statuses.values().stream().anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes)) {
+            requestManifests(catchUp.getPosition(), nowNanos);
+        }
+        return false;
+    }
+
+    /** Abandons the copy, if there is one, and deletes its files. */
+    public void cancel(String cause) {
+        closeSessions();
+        if (download != null) {
+            download.close();
+            download = null;
+            discardCopy(cause);
+        }
+    }
+
+    /** Deletes a complete copy that the replica could not open, and avoids its source for a while. */
+    public void rejectCopy(String cause) {
+        excludePrimary();
+        discardCopy(cause);
+    }
+
+    private void excludePrimary() {
+        exclusionEndNanos.put(primaryNode, runtime.getNanoTime() + EXCLUSION_NANOS);
+    }
+
+    private void discardCopy(String cause) {
+        runtime.log(Level.WARNING, "snapshot_abandoned", "ledger", getCode(), "cause", cause);
+        directory.clearNextGeneration();
+    }
+
+    private boolean advanceDownload(SnapshotDownload current, long position, long nowNanos) {
+        current.doWork(nowNanos);
+        String failure = current.getFailure();
+        if (failure != null) {
+            excludePrimary();
+            cancel(failure);
+        } else if (current.getManifest().checkpointPosition() <= position) {
+            cancel("the replica has passed it");
+        } else if (current.isComplete()) {
+            closeSessions();
+            current.close();
+            download = null;
+            return true;
+        }
+        positionAtRequest = -1;
+        return false;
+    }
+
+    private void requestManifests(long position, long nowNanos) {
+        closeSessions();
+        requestNanos = nowNanos;
+        isCatchUpStalled = position == positionAtRequest;
+        positionAtRequest = position;
+        SiblingPositions.findSiblings(runtime, ledger).forEach(node -> askedLinks.add(links.getLink(node.index())));
+        askedLinks.forEach(
+                link -> link.send(startMessage(MessageType.OPEN_SNAPSHOT).writeVarint(nowNanos)));
+    }
+
+    private void closeSessions() {
+        for (Link link : askedLinks) {
+            link.send(startMessage(MessageType.CLOSE_SNAPSHOT));
+        }
+        askedLinks.clear();
+        sources.clear();
+    }
+
+    private boolean isCopyFaster(SnapshotManifest manifest, long position, long historyBytes) {
+        if (manifest.checkpointPosition() <= position
+                || manifest.getFileBytes() > runtime.getDisk().getFreeBytes() - DiskReserve.getBytes(runtime)) {
+            return false;
+        }
+        double skippedShare = (double) (manifest.checkpointPosition() - position) / (manifest.endPosition() - position);
+        double skippedBytes = skippedShare * (manifest.historyBytes() - historyBytes);
+        return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
+    }
+
+    /** A copy of a diverged replica would outvote a correct one, whereas executing the history checks it. */
+    private boolean hasDisagreement() {
+        List<ReplicaReport.Hash> hashes = statuses.values().stream()
+                .flatMap(status -> status.report().hashes().stream())
+                .toList();
+        return hashes.stream()
+                .anyMatch(first -> hashes.stream()
+                        .anyMatch(second -> first.position() == second.position()
+                                && first.scope() == second.scope()
+                                && first.value() != second.value()));
+    }
+
+    private ByteWriter startMessage(int type) {
+        return new ByteWriter().writeByte(type).writeVarint(ledger);
+    }
+
+    private String getCode() {
+        return runtime.getCluster().ledgers().get(ledger);
+    }
+
+    private final class SiblingSource implements SnapshotDownload.Source {
+        final Link link;
+        final SnapshotManifest manifest;
+        private final Map<FileEntry, Integer> fileIndexes = new HashMap<>();
+
+        SiblingSource(Link link, SnapshotManifest manifest) {
+            this.link = link;
+            this.manifest = manifest;
+            manifest.files().forEach(entry -> fileIndexes.put(entry, fileIndexes.size()));
+        }
+
+        @Override
+        public boolean hasFile(FileEntry entry) {
+            return fileIndexes.containsKey(entry);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return link.isOpen();
+        }
+
+        @Override
+        public void requestRange(FileEntry entry, long fileOffset, int byteCount) {
+            link.send(startMessage(MessageType.FETCH_SNAPSHOT_RANGE)
+                    .writeVarint(Objects.requireNonNull(fileIndexes.get(entry)))
+                    .writeVarint(fileOffset)
+                    .writeVarint(byteCount));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package com.hexmoor.server.storage;
+
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One ledger's accounts in the archive, exactly as they were after the positions at which every ledger takes such a
+ * checkpoint. Any of them may be absent. Methods block, and throw ArchiveException.
+ */
+public final class CommonCheckpoints {
+    /** A directory spans 2^34 positions, which keeps listings short. */
+    private static final int DIRECTORY_SHIFT = 34;
+
+    private static final String SUFFIX = ".accounts";
+
+    private final Archive archive;
+    private final String root;
+
+    public CommonCheckpoints(Archive archive, String ledgerCode) {
+        this.archive = archive;
+        root = "ledgers/" + ledgerCode + "/checkpoints/";
+    }
+
+    /** Returns the distance between common checkpoints, a power of two. */
+    public static long getIntervalPositions(Settings settings) {
+        return Long.highestOneBit(settings.getLong("common_checkpoint_positions", 1 << 24));
+    }
+
+    /** Returns the position of the last checkpoint at or before position, or 0 if there is none. */
+    public long findAtOrBefore(long position) {
+        String lastKey = getKey(position, SUFFIX);
+        for (String directory : listNames(root).reversed()) {
+            if ((root + directory).compareTo(lastKey) <= 0) {
+                for (String name : listNames(root + directory).reversed()) {
+                    if (name.endsWith(SUFFIX) && parsePosition(name) <= position) {
+                        return parsePosition(name);
+                    }
+                }
+            }
+        }
+        return 0;
+    }
+
+    /**
+     * Visits every account of the checkpoint at position, in no order. If it throws, the visits so far are void. A damaged
+     * object counts as missing, because it says nothing about the caller's own files.
+     */
+    public void readAccounts(long position, AccountVisitor visitor) {
+        if (position == 0) {
+            return;
+        }
+        String key = getKey(position, SUFFIX);
+        try (var file = new ArchiveFile(archive, key)) {
+            if (!Arrays.equals(CheckpointStore.readFile(file, key, 1, visitor), createMetadata(position))) {
+                throw new CorruptDataException("the object is of another ledger or position");
+            }
+        } catch (CorruptDataException cause) {
+            throw new ArchiveException(ArchiveException.Kind.MISSING, key, cause);
+        }
+    }
+
+    /** Returns the keys of the checkpoints at or before position. */
+    public List<String> listKeys(long position) {
+        return listNames(root).stream()
+                .flatMap(directory -> listNames(root + directory).stream())
+                .filter(name -> name.endsWith(SUFFIX) && parsePosition(name) <= position)
+                .map(name -> getKey(parsePosition(name), SUFFIX))
+                .toList();
+    }
+
+    /** Returns the metadata with which the file for {@link #upload} must be committed. */
+    public byte[] createMetadata(long position) {
+        return getKey(position, SUFFIX).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Records that a replica other than the uploading one has accountHash at position. */
+    public void confirmHash(long position, long accountHash) {
+        archive.create(getHashKey(position, accountHash), ArchiveContent.of(new byte[0]));
+    }
+
+    /** Uploads the first file of a {@link CheckpointStore}, and returns false instead if accountHash is unconfirmed. */
+    public boolean upload(long position, long accountHash, DiskFile file) {
+        if (archive.getSize(getHashKey(position, accountHash)) == Archive.ABSENT) {
+            return false;
+        }
+        archive.replace(getKey(position, SUFFIX), ArchiveContent.of(file));
+        return true;
+    }
+
+    public void delete(long position) {
+        archive.delete(getKey(position, SUFFIX));
+    }
+
+    private List<String> listNames(String directory) {
+        return archive.list(directory, "", Integer.MAX_VALUE);
+    }
+
+    private String getHashKey(long position, long accountHash) {
+        return getKey(position, "-%016x.hash".formatted(accountHash));
+    }
+
+    private String getKey(long position, String suffix) {
+        return "%s%08x/%016x%s".formatted(root, position >>> DIRECTORY_SHIFT, position, suffix);
+    }
+
+    private static long parsePosition(String name) {
+        return Long.parseLong(name, 0, 16, 16);
+    }
+}

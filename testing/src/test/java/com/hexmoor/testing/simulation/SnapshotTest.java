@@ -1,0 +1,158 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.wire.MessageType;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An empty or outdated replica that copies its siblings' files. The cluster has no archive. */
+class SnapshotTest {
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "snapshot_min_lag_bytes",
+            "10000",
+            "checkpoint_interval_millis",
+            "1000",
+            "relay_window_positions",
+            "256",
+            "history_segment_bytes",
+            "8192",
+            "history_fetch_bytes",
+            "2000",
+            "log_segment_bytes",
+            "4096",
+            "log_lagging_bytes",
+            "0"));
+    private final SimulatedMachine machine = cluster.getMachine("ledger-usd-0");
+    /** The ranges that the machine has received since its last start. */
+    private int rangeCount;
+
+    @Test
+    void emptyReplicaCopiesFromBothSiblingsAndExecutesNothingBeforeTheCheckpoint() {
+        commitTransfers(30);
+
+        restartWithEmptyDisk();
+        requireReady();
+
+        assertThat(readMetric(machine, "replica_snapshots_total")).isOne();
+        assertThat(readMetric(machine, "replica_decided_total")).isZero();
+        assertThat(List.of("ledger-usd-1", "ledger-usd-2"))
+                .allMatch(id -> readMetric(cluster.getMachine(id), "recovery_sent_bytes_total") > 10_000);
+        requireOnlyCopyComplete();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-usd-1", "ledger-usd-2"})
+    void copySurvivesTheLossOfEitherSource(String sourceId) {
+        commitTransfers(30);
+        restartWithEmptyDisk();
+        waitForRanges(20);
+
+        cluster.getMachine(sourceId).losePower();
+        requireReady();
+
+        assertThat(readMetric(machine, "replica_snapshots_total")).isOne();
+        requireOnlyCopyComplete();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-usd-1", "ledger-usd-2"})
+    void damageThatASiblingHasNotNoticedIsNotCopied(String sourceId) {
+        commitTransfers(30);
+        SimulatedDisk disk = cluster.getMachine(sourceId).getDisk();
+        disk.listPaths().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .forEach(path -> disk.flipBit(path, disk.getSize(path) / 2, 0));
+
+        restartWithEmptyDisk();
+        requireReady();
+
+        requireOnlyCopyComplete();
+    }
+
+    @Test
+    void powerLossDuringACopyKeepsTheEarlierFiles() {
+        commitTransfers(2);
+        long position = cluster.getDecidedPosition();
+        machine.crash();
+        commitTransfers(30);
+        startMachine();
+        waitForRanges(20);
+
+        machine.losePower();
+        List<SimulatedMachine> siblings =
+                List.of(cluster.getMachine("ledger-usd-1"), cluster.getMachine("ledger-usd-2"));
+        siblings.forEach(SimulatedMachine::pause);
+        startMachine();
+        cluster.context.getScheduler().runFor(3 * SECOND);
+
+        assertThat(readMetric(machine, "replica_durable_position")).isEqualTo((double) position);
+        assertThat(machine.getDisk().listPaths()).noneMatch(path -> path.contains("-2/"));
+        siblings.forEach(SimulatedMachine::resume);
+        requireReady();
+        requireOnlyCopyComplete();
+    }
+
+    /** Cuts the power at once, lets both siblings rebuild from this disk, and resubmits every id. */
+    private void requireOnlyCopyComplete() {
+        machine.losePower();
+        for (String id : List.of("ledger-usd-1", "ledger-usd-2")) {
+            SimulatedMachine sibling = cluster.getMachine(id);
+            sibling.losePower();
+            sibling.setDisk(new SimulatedDisk(cluster.context.getRandom().source()));
+            sibling.start(NodeFactory::createNode);
+        }
+        startMachine();
+        cluster.workload.submitOperations(
+                cluster.workload.getAdmin(),
+                cluster.workload.getCalls().stream()
+                        .map(SimulatedClient.Call::getOperation)
+                        .toList());
+        cluster.requireFinished(60 * SECOND);
+        new FinalAudit(cluster.context, cluster.workload.getAdmin()).auditCluster();
+        assertThat(readMetric(machine, "replica_rebuilds_total")).isZero();
+    }
+
+    private void commitTransfers(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            cluster.submitTransfers(100);
+            cluster.requireFinished(10 * SECOND);
+        }
+        cluster.context.getScheduler().runFor(5 * SECOND);
+    }
+
+    private void restartWithEmptyDisk() {
+        machine.crash();
+        machine.setDisk(new SimulatedDisk(cluster.context.getRandom().source()));
+        startMachine();
+    }
+
+    private void startMachine() {
+        machine.start(NodeFactory::createNode);
+        rangeCount = 0;
+        machine.getRunningProcess()
+                .setMessageInterceptor(message ->
+                        rangeCount += message.getArray()[message.getOffset()] == MessageType.SNAPSHOT_RANGE ? 1 : 0);
+    }
+
+    private void waitForRanges(int expectedCount) {
+        cluster.context.requireProgress(
+                "a copy starts", 60 * SECOND, () -> rangeCount >= expectedCount, () -> "rangeCount=" + rangeCount);
+    }
+
+    private void requireReady() {
+        cluster.context.requireProgress(
+                "the replica recovers", 60 * SECOND, () -> machine.getStatus().ready(), () -> "");
+    }
+
+    private static double readMetric(SimulatedMachine source, String name) {
+        return source.getRunningProcess().sumMetric("hexmoor_" + name);
+    }
+}
