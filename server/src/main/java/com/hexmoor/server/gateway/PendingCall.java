@@ -3,19 +3,20 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.query.QueryCaller;
 import java.util.function.Consumer;
 
 /** An admitted request. Only its first reply counts, so the work behind it may race with its timeout. */
 final class PendingCall {
-    private final Token token;
+    private final ClientConnection connection;
     private final long deadlineNanos;
     private final Timers timers;
     private final Timers.Timer timeoutTimer;
     private Consumer<Reply> onReply;
     private boolean isAnswered;
 
-    PendingCall(Token token, int timeoutMillis, long nowNanos, Timers timers, Consumer<Reply> onReply) {
-        this.token = token;
+    PendingCall(ClientConnection connection, int timeoutMillis, long nowNanos, Timers timers, Consumer<Reply> onReply) {
+        this.connection = connection;
         this.timers = timers;
         this.onReply = onReply;
         deadlineNanos = Submission.computeDeadline(nowNanos, timeoutMillis);
@@ -24,11 +25,12 @@ final class PendingCall {
     }
 
     Token getToken() {
-        return token;
+        return connection.getToken();
     }
 
-    long getDeadlineNanos() {
-        return deadlineNanos;
+    /** Returns the caller of this call's queries, which the end of its connection cancels. */
+    QueryCaller createCaller() {
+        return new QueryCaller(getToken().principalNumber(), deadlineNanos, () -> !connection.isOpen());
     }
 
     boolean isAnswered() {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one principal holds of this gateway's shared resources, over all of its connections. */
@@ -13,6 +14,10 @@ final class PrincipalUsage {
     // Maintained by AdmissionWindow.
     long costInFlight;
     AdmissionWindow.@Nullable Charge newestCharge;
+
+    // Maintained by LargeReads.
+    final LinkedHashSet<LargeReads.Turn> waitingReads = new LinkedHashSet<>();
+    int runningReadAccountCount;
 
     // Maintained by SubmissionQueues.
     final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>(1);

@@ -26,6 +26,7 @@ final class RequestHandler {
     private final RequestValidator validator;
     private final AccessPolicy policy;
     private final ReadPermits permits;
+    private final LargeReads largeReads;
     private final RefusalCause unreadReplies;
 
     RequestHandler(
@@ -49,6 +50,7 @@ final class RequestHandler {
         validator = new RequestValidator(runtime.getCluster().ledgers().size());
         policy = new AccessPolicy(runtime.getCluster().ledgers());
         permits = new ReadPermits(runtime, settings);
+        largeReads = new LargeReads(runtime, timers);
         unreadReplies = new RefusalCause(
                 runtime,
                 "unread_replies",
@@ -88,11 +90,11 @@ final class RequestHandler {
             output.sendReply(connection, requestId, refusal);
             return;
         }
-        var call = new PendingCall(connection.getToken(), timeoutMillis, runtime.getNanoTime(), timers, reply -> {
+        var call = new PendingCall(connection, timeoutMillis, runtime.getNanoTime(), timers, reply -> {
             permits.releasePermits(connection, kind, permitCount);
             output.sendReply(connection, requestId, reply);
         });
-        routeRequest(call, request);
+        routeRequest(connection.getUsage(), call, request);
     }
 
     /** Takes the request's permits and returns null, or returns why it is refused. */
@@ -121,14 +123,20 @@ final class RequestHandler {
         };
     }
 
-    private void routeRequest(PendingCall call, Request request) {
+    private void routeRequest(PrincipalUsage principal, PendingCall call, Request request) {
         switch (request) {
             case Request.ReadPosition _ ->
                 positions.resolvePosition(
                         call, Request.LATEST, position -> call.sendReply(new Reply.Position(position)));
             case Request.ReadBalances read ->
                 positions.resolvePosition(
-                        call, read.minPosition(), position -> balanceReads.startRead(call, read.accounts(), position));
+                        call,
+                        read.minPosition(),
+                        position -> largeReads.scheduleRead(
+                                principal,
+                                call,
+                                read.accounts().size(),
+                                () -> balanceReads.startRead(call, read.accounts(), position)));
             case Request.LookupTransfer lookup -> queries.lookUpTransfer(call, lookup);
             case Request.ReadStatement read -> queries.readStatement(call, read);
             case Request.ListAccounts list -> queries.listAccounts(call, list);

@@ -48,7 +48,7 @@ final class ScopedQueries {
                     position,
                     request,
                     principalNumber,
-                    call.getDeadlineNanos(),
+                    call.createCaller(),
                     reply -> call.sendReply(
                             isHidden(call.getToken(), reply) ? TRANSFER_NOT_FOUND : addPrincipalNames(reply)));
         });
@@ -57,8 +57,11 @@ final class ScopedQueries {
     void readStatement(PendingCall call, Request.ReadStatement request) {
         positions.resolvePosition(
                 call,
-                request.minPosition(),
-                position -> service.readStatement(position, request, call.getDeadlineNanos(), call::sendReply));
+                QueryService.getCursorPosition(request),
+                _ -> positions.resolvePosition(
+                        call,
+                        request.minPosition(),
+                        position -> service.readStatement(position, request, call.createCaller(), call::sendReply)));
     }
 
     void listAccounts(PendingCall call, Request.ListAccounts request) {
@@ -67,14 +70,14 @@ final class ScopedQueries {
         positions.resolvePosition(
                 call,
                 request.position(),
-                position -> service.listAccounts(position, request, scope, call.getDeadlineNanos(), call::sendReply));
+                position -> service.listAccounts(position, request, scope, call.createCaller(), call::sendReply));
     }
 
     void readTotals(PendingCall call, Request.ReadTotals request) {
         positions.resolvePosition(
                 call,
                 request.position(),
-                position -> service.readTotals(position, request, call.getDeadlineNanos(), call::sendReply));
+                position -> service.readTotals(position, request, call.createCaller(), call::sendReply));
     }
 
     /** Asks the leader for the end of the log only if the page could reach it. */
@@ -86,10 +89,7 @@ final class ScopedQueries {
                 call,
                 isEndNeeded ? Request.LATEST : knownPosition,
                 endPosition -> service.readLog(
-                        endPosition,
-                        request,
-                        call.getDeadlineNanos(),
-                        reply -> call.sendReply(addPrincipalNames(reply))));
+                        endPosition, request, call.createCaller(), reply -> call.sendReply(addPrincipalNames(reply))));
     }
 
     /** A scoped token sees the operations that its scope would allow it to submit. */

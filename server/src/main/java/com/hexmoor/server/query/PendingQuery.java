@@ -12,19 +12,23 @@ final class PendingQuery {
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
     final Query query;
+    final long principal;
     final long receivedNanos;
     final long deadlineNanos;
     /** Whether the replica has reached the query's position and is computing the answer. */
     boolean isStarted;
+
+    boolean hasRequestedPermit;
 
     private final Link link;
     private final long requestId;
     /** Volatile so that a queued background task can skip an abandoned query. */
     private volatile boolean isFinished;
 
-    PendingQuery(Link link, long requestId, Query query, long receivedNanos, long deadlineNanos) {
+    PendingQuery(Link link, long requestId, long principal, Query query, long receivedNanos, long deadlineNanos) {
         this.link = link;
         this.requestId = requestId;
+        this.principal = principal;
         this.query = query;
         this.receivedNanos = receivedNanos;
         this.deadlineNanos = deadlineNanos;
@@ -32,6 +36,13 @@ final class PendingQuery {
 
     boolean isFinished() {
         return isFinished;
+    }
+
+    /** Finishes the query without a reply, if it is the one that sender numbered cancelledId. */
+    void cancelIfMatching(Link sender, long cancelledId) {
+        if (requestId == cancelledId && link.equals(sender)) {
+            isFinished = true;
+        }
     }
 
     boolean isLinkOpen() {

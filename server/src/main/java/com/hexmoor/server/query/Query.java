@@ -10,7 +10,8 @@ import java.util.List;
  * What a gateway asks of one replica. Answers use the client protocol's encoding.
  *
  * <pre>
- * QUERY:       varint ledger, varint request id, varint timeout in milliseconds, kind byte, the fields in order
+ * QUERY:       varint ledger, varint request id, varint timeout in milliseconds, varint principal, kind byte, the
+ *              fields in order; or nothing after the request id, which cancels that query
  * QUERY_REPLY: varint request id, then a Reply; or no Reply, which says that the replica is computing the answer
  * </pre>
  */

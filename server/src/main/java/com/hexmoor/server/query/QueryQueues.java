@@ -14,6 +14,8 @@ public final class QueryQueues {
 
     final BackgroundQueue statementQueue;
     final BackgroundQueue snapshotQueue;
+    final QueryPermits statementPermits = new QueryPermits(1);
+    final QueryPermits logPermits;
 
     private final List<BackgroundQueue> pageQueues;
     private int pageQueueIndex;
@@ -24,6 +26,7 @@ public final class QueryQueues {
         pageQueues = Stream.generate(() -> runtime.createBackgroundQueue("query-page"))
                 .limit(Math.min(MAX_PAGE_QUEUES, runtime.getWorkers().getWorkerCount()))
                 .toList();
+        logPermits = new QueryPermits(2 * pageQueues.size());
     }
 
     BackgroundQueue choosePageQueue() {

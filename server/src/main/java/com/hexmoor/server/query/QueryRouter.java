@@ -14,13 +14,13 @@ import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ final class QueryRouter {
     private static final class Call {
         final int ledger;
         final Query query;
-        final long deadlineNanos;
+        final QueryCaller caller;
         final Consumer<Reply> onReply;
         final ArrayDeque<NodeConfig> untriedNodes;
         final boolean hasAlternatives;
@@ -43,10 +43,10 @@ final class QueryRouter {
         long hedgeNanos;
         Reply.@Nullable Failure refusal;
 
-        Call(int ledger, Query query, long deadlineNanos, Consumer<Reply> onReply, List<NodeConfig> nodes) {
+        Call(int ledger, Query query, QueryCaller caller, Consumer<Reply> onReply, List<NodeConfig> nodes) {
             this.ledger = ledger;
             this.query = query;
-            this.deadlineNanos = deadlineNanos;
+            this.caller = caller;
             this.onReply = onReply;
             this.untriedNodes = new ArrayDeque<>(nodes);
             this.hasAlternatives = nodes.size() > 1;
@@ -56,9 +56,9 @@ final class QueryRouter {
     private final NodeRuntime runtime;
     private final Supplier<@Nullable ClusterHealth> health;
     private final PeerLinks links;
-    private final List<List<NodeConfig>> replicasByLedger = new ArrayList<>();
+
     /** By ledger, the node that answered last: it is responsive and holds the cached snapshot. */
-    private final int[] preferredNodes;
+    private final Int2IntHashMap preferredNodes = new Int2IntHashMap(-1);
 
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final ByteWriter message = new ByteWriter();
@@ -69,21 +69,10 @@ final class QueryRouter {
         this.runtime = runtime;
         this.health = health;
         links = new PeerLinks(runtime);
-        ClusterConfig cluster = runtime.getCluster();
-        cluster.ledgers().forEach(code -> replicasByLedger.add(new ArrayList<>()));
-        for (NodeConfig node : cluster.nodes()) {
-            node.ledgers().forEach(ledger -> replicasByLedger.get(ledger).add(node));
-        }
-        preferredNodes = new int[replicasByLedger.size()];
-        Arrays.fill(preferredNodes, -1);
-    }
-
-    int getCallCount() {
-        return calls.size();
     }
 
     /** Calls onReply once, possibly before returning. An empty nodeId allows any replica. */
-    void send(int ledger, String nodeId, Query query, long deadlineNanos, Consumer<Reply> onReply) {
+    void send(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
         List<NodeConfig> nodes = rankReplicas(ledger).stream()
                 .filter(node -> nodeId.isEmpty() || node.id().equals(nodeId))
                 .toList();
@@ -92,7 +81,7 @@ final class QueryRouter {
                     ErrorCode.INVALID_REQUEST, "node=" + nodeId + " hosts no replica of ledger=" + getCode(ledger)));
             return;
         }
-        var call = new Call(ledger, query, deadlineNanos, onReply, nodes);
+        var call = new Call(ledger, query, caller, onReply, nodes);
         calls.put(++lastRequestId, call);
         tryNextReplica(lastRequestId, call);
     }
@@ -108,15 +97,15 @@ final class QueryRouter {
             return;
         }
         Reply reply = Reply.decode(in);
+        call.pendingLinks.remove(link);
         if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
             call.refusal = failure;
-            call.pendingLinks.remove(link);
             tryNextReplica(requestId, call);
             return;
         }
         if (call.hasAlternatives
                 && runtime.getCluster().nodes().get(link.getPeer()).role() == Role.LEDGER) {
-            preferredNodes[call.ledger] = link.getPeer();
+            preferredNodes.put(call.ledger, link.getPeer());
         }
         complete(requestId, call, reply);
     }
@@ -130,7 +119,7 @@ final class QueryRouter {
     }
 
     private void checkCall(long requestId, Call call, long nowNanos) {
-        if (nowNanos >= call.deadlineNanos) {
+        if (nowNanos >= call.caller.deadlineNanos() || call.caller.isCancelled().getAsBoolean()) {
             String text = "no replica of ledger=%s answered for position=%d before the timeout"
                     .formatted(getCode(call.ledger), call.query.position());
             complete(requestId, call, new Reply.Failure(ErrorCode.TIMEOUT, text));
@@ -146,8 +135,9 @@ final class QueryRouter {
             Link link = links.getLink(call.untriedNodes.remove().index());
             if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
                 message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger);
-                message.writeVarint(requestId).writeVarint(Math.max(0, call.deadlineNanos - nowNanos) / 1_000_000 + 1);
-                call.query.encode(message);
+                message.writeVarint(requestId)
+                        .writeVarint(Math.max(0, call.caller.deadlineNanos() - nowNanos) / 1_000_000 + 1);
+                call.query.encode(message.writeVarint(call.caller.principal()));
                 link.send(message);
                 call.pendingLinks.add(link);
                 return;
@@ -164,6 +154,8 @@ final class QueryRouter {
 
     private void complete(long requestId, Call call, Reply reply) {
         calls.remove(requestId);
+        message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger).writeVarint(requestId);
+        call.pendingLinks.forEach(link -> link.send(message));
         call.onReply.accept(reply);
     }
 
@@ -173,9 +165,9 @@ final class QueryRouter {
                 ? List.of()
                 : view.ledgers().get(ledger).liveNodes();
         int zone = runtime.getSelf().zone();
-        return replicasByLedger.get(ledger).stream()
+        return runtime.getCluster().findReplicas(ledger).stream()
                 .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))
-                        .thenComparing(node -> node.index() != preferredNodes[ledger])
+                        .thenComparing(node -> node.index() != preferredNodes.get(ledger))
                         .thenComparing(node -> node.role() == Role.STANDBY)
                         .thenComparingInt(node -> Math.floorMod(node.zone() - zone, ClusterConfig.ZONE_COUNT)))
                 .toList();

@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -17,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +35,15 @@ public final class QueryService {
     private final NodeRuntime runtime;
     private final QueryRouter router;
     private final BackgroundQueue mergeQueue;
-    private final List<Integer> allLedgers;
-    private long pendingLogRecords;
+
+    private final PrincipalBudget logRecordBudget = new PrincipalBudget(MAX_PENDING_LOG_RECORDS);
+    private final PrincipalBudget callBudget = new PrincipalBudget(MAX_PENDING_CALLS);
 
     /** health supplies the gateway's current view, which only orders the replicas. */
     public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
         this.runtime = runtime;
         router = new QueryRouter(runtime, health);
         mergeQueue = runtime.createBackgroundQueue("query-merge");
-        allLedgers = IntStream.range(0, runtime.getCluster().ledgers().size())
-                .boxed()
-                .toList();
     }
 
     /** Answers as of minPosition or later, with the id as claimed by principal. */
@@ -53,15 +51,21 @@ public final class QueryService {
             long minPosition,
             Request.LookupTransfer request,
             long principal,
-            long deadlineNanos,
+            QueryCaller caller,
             Consumer<Reply> onReply) {
         var query = new Query.Lookup(minPosition, principal, request.idHigh(), request.idLow());
-        send(request.ledger(), "", query, deadlineNanos, onReply);
+        send(request.ledger(), "", query, caller, onReply);
     }
 
-    /** Answers as of minPosition or later. */
+    /** Returns the position that the cursor of request names, or 0 if it is invalid. A client can forge it. */
+    public static long getCursorPosition(Request.ReadStatement request) {
+        StatementCursor cursor = StatementCursor.parseText(request.cursor(), request.ledger(), request.account());
+        return cursor == null ? 0 : cursor.position();
+    }
+
+    /** Answers as of minPosition or later. {@link #getCursorPosition} must be committed too. */
     public void readStatement(
-            long minPosition, Request.ReadStatement request, long deadlineNanos, Consumer<Reply> onReply) {
+            long minPosition, Request.ReadStatement request, QueryCaller caller, Consumer<Reply> onReply) {
         StatementCursor cursor = StatementCursor.parseText(request.cursor(), request.ledger(), request.account());
         if (cursor == null) {
             onReply.accept(new Reply.Failure(
@@ -75,7 +79,7 @@ public final class QueryService {
                 request.toTimeMillis(),
                 cursor,
                 Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS));
-        send(request.ledger(), "", query, deadlineNanos, onReply);
+        send(request.ledger(), "", query, caller, onReply);
     }
 
     /** Answers at exactly position, with only the accounts in scope; an empty scope allows all. */
@@ -83,17 +87,17 @@ public final class QueryService {
             long position,
             Request.ListAccounts request,
             List<ScopeRange> scope,
-            long deadlineNanos,
+            QueryCaller caller,
             Consumer<Reply> onReply) {
         var query = new Query.Accounts(
                 position,
                 selectRanges(scope, request.ledger(), request.firstAccount()),
                 Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS));
-        send(request.ledger(), request.nodeId(), query, deadlineNanos, onReply);
+        send(request.ledger(), request.nodeId(), query, caller, onReply);
     }
 
     /** Answers at exactly position. With a node id, ALL_LEDGERS means the ledgers that the node hosts. */
-    public void readTotals(long position, Request.ReadTotals request, long deadlineNanos, Consumer<Reply> onReply) {
+    public void readTotals(long position, Request.ReadTotals request, QueryCaller caller, Consumer<Reply> onReply) {
         List<Integer> ledgers = request.ledger() != Request.ALL_LEDGERS
                 ? List.of(request.ledger())
                 : runtime.getCluster().nodes().stream()
@@ -101,8 +105,8 @@ public final class QueryService {
                                 && !node.ledgers().isEmpty())
                         .map(node -> node.ledgers().stream().sorted().toList())
                         .findFirst()
-                        .orElse(allLedgers);
-        sendToAll(ledgers, request.nodeId(), new Query.Totals(position), deadlineNanos, onReply, replies -> {
+                        .orElseGet(this::listLedgers);
+        sendToAll(ledgers, request.nodeId(), new Query.Totals(position), caller, onReply, replies -> {
             List<Reply.LedgerTotal> totals = replies.stream()
                     .flatMap(reply -> ((Reply.Totals) reply).ledgers().stream())
                     .toList();
@@ -111,7 +115,7 @@ public final class QueryService {
     }
 
     /** Answers with a page of the published order, which is known to be committed through endPosition. */
-    public void readLog(long endPosition, Request.ReadLog request, long deadlineNanos, Consumer<Reply> onReply) {
+    public void readLog(long endPosition, Request.ReadLog request, QueryCaller caller, Consumer<Reply> onReply) {
         long fromPosition = Math.max(1, request.fromPosition());
         if (fromPosition > endPosition) {
             onReply.accept(new Reply.Records(endPosition, List.of(), new RecordPage.Builder().buildPage()));
@@ -119,22 +123,23 @@ public final class QueryService {
         }
         long recordCount =
                 Math.min(Math.clamp(request.limit(), 1, MAX_LOG_PAGE_RECORDS), endPosition - fromPosition + 1);
-        if (pendingLogRecords + recordCount > MAX_PENDING_LOG_RECORDS) {
+        if (!logRecordBudget.tryAcquire(caller.principal(), recordCount)) {
             onReply.accept(new Reply.Failure(
-                    ErrorCode.OVERLOADED, "the gateway is already reading recordCount=" + pendingLogRecords));
+                    ErrorCode.OVERLOADED,
+                    "the principal has its share of the log records that the gateway reads at once"));
             return;
         }
-        pendingLogRecords += recordCount;
+
         Consumer<Reply> onFinished = reply -> {
-            pendingLogRecords -= recordCount;
+            logRecordBudget.release(caller.principal(), recordCount);
             onReply.accept(reply);
         };
         var query = new Query.Log(fromPosition + recordCount - 1, fromPosition);
         sendToAll(
-                allLedgers,
+                listLedgers(),
                 "",
                 query,
-                deadlineNanos,
+                caller,
                 onFinished,
                 replies ->
                         mergeQueue.compute(() -> LogPages.mergePages(replies, fromPosition, endPosition), onFinished));
@@ -150,9 +155,12 @@ public final class QueryService {
         return router.doWork(nowNanos);
     }
 
-    private void send(int ledger, String nodeId, Query query, long deadlineNanos, Consumer<Reply> onReply) {
-        sendToAll(
-                List.of(ledger), nodeId, query, deadlineNanos, onReply, replies -> onReply.accept(replies.getFirst()));
+    private List<Integer> listLedgers() {
+        return LedgerPlacement.listLedgers(runtime.getCluster().ledgers().size());
+    }
+
+    private void send(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
+        sendToAll(List.of(ledger), nodeId, query, caller, onReply, replies -> onReply.accept(replies.getFirst()));
     }
 
     /** Calls onFailure with the first failure, or else onAnswers with the answers in the order of ledgers. */
@@ -160,12 +168,12 @@ public final class QueryService {
             List<Integer> ledgers,
             String nodeId,
             Query query,
-            long deadlineNanos,
+            QueryCaller caller,
             Consumer<Reply> onFailure,
             Consumer<List<Reply>> onAnswers) {
-        if (router.getCallCount() + ledgers.size() > MAX_PENDING_CALLS) {
+        if (!callBudget.tryAcquire(caller.principal(), ledgers.size())) {
             onFailure.accept(new Reply.Failure(
-                    ErrorCode.OVERLOADED, "the gateway has pendingQueryCount=" + router.getCallCount()));
+                    ErrorCode.OVERLOADED, "the principal has its share of the gateway's queries to replicas"));
             return;
         }
         var answers = new Reply[ledgers.size()];
@@ -173,17 +181,24 @@ public final class QueryService {
             int answerCount;
             boolean hasFailed;
         };
+        // The first failure cancels the other ledgers' queries.
+        var partCaller = new QueryCaller(
+                caller.principal(),
+                caller.deadlineNanos(),
+                () -> progress.hasFailed || caller.isCancelled().getAsBoolean());
         for (int index = 0; index < answers.length && !progress.hasFailed; index++) {
             int answerIndex = index;
-            router.send(ledgers.get(index), nodeId, query, deadlineNanos, reply -> {
+            router.send(ledgers.get(index), nodeId, query, partCaller, reply -> {
                 if (progress.hasFailed) {
                     return;
                 }
                 answers[answerIndex] = reply;
                 if (reply instanceof Reply.Failure) {
                     progress.hasFailed = true;
+                    callBudget.release(caller.principal(), answers.length);
                     onFailure.accept(reply);
                 } else if (++progress.answerCount == answers.length) {
+                    callBudget.release(caller.principal(), answers.length);
                     onAnswers.accept(Arrays.asList(answers));
                 }
             });

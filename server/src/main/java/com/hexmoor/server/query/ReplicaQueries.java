@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /** Answers one replica's queries. Each waits for its position here, and all but a lookup then run in the background. */
 public final class ReplicaQueries {
-    private static final int MAX_PENDING_QUERIES = 256;
+    private static final int MAX_PENDING_QUERIES = 512;
     private static final long CHECK_INTERVAL_NANOS = 5_000_000;
     private static final long PROGRESS_INTERVAL_NANOS = 30_000_000;
     /** After this wait, a log page ends before the first undecided operation. */
@@ -27,6 +27,10 @@ public final class ReplicaQueries {
     private final QueryQueues queues;
     private final SnapshotQueries snapshots;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
+
+    /** Each account page may need a capture of its own, whereas all waiting totals share one. */
+    private final QueryPermits accountPermits = new QueryPermits(2);
+
     private final TailFilters tailFilters = new TailFilters();
     private final HistoryRecord record = new HistoryRecord();
     private long nextCheckNanos;
@@ -42,13 +46,24 @@ public final class ReplicaQueries {
     /** Accepts a QUERY message after its ledger; {@link #doWork} starts it. */
     public void onQuery(Link link, ByteReader message) {
         long requestId = message.readVarint();
+        if (!message.hasRemaining()) {
+            pendingQueries.forEach(pending -> pending.cancelIfMatching(link, requestId));
+            return;
+        }
         long nowNanos = runtime.getNanoTime();
         long deadlineNanos = nowNanos + message.readVarint() * 1_000_000;
-        var pending = new PendingQuery(link, requestId, Query.decode(message), nowNanos, deadlineNanos);
-        if (pendingQueries.size() < MAX_PENDING_QUERIES) {
+        long principal = message.readVarint();
+        var pending = new PendingQuery(link, requestId, principal, Query.decode(message), nowNanos, deadlineNanos);
+        long ownCount = pendingQueries.stream()
+                .filter(other -> other.principal == principal)
+                .count();
+        // A principal may take half of what the others leave.
+        if (ownCount < MAX_PENDING_QUERIES - pendingQueries.size()) {
             pendingQueries.add(pending);
         } else {
-            pending.fail(ErrorCode.OVERLOADED, describeReplica() + " has pendingQueryCount=" + MAX_PENDING_QUERIES);
+            pending.fail(
+                    ErrorCode.OVERLOADED,
+                    describeReplica() + " has " + ownCount + " unanswered queries of this principal");
         }
     }
 
@@ -69,6 +84,9 @@ public final class ReplicaQueries {
                 pending.fail(ErrorCode.TIMEOUT, text);
             } else if (!pending.isStarted) {
                 pending.isStarted = tryStart(pending, nowNanos);
+                if (isProgressDue && pending.hasRequestedPermit && isComputing(pending, nowNanos)) {
+                    pending.sendProgress();
+                }
             } else if (pending.query instanceof Query.Lookup lookup) {
                 if (isCheckDue) {
                     answerLookup(pending, lookup);
@@ -105,7 +123,7 @@ public final class ReplicaQueries {
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
             default -> decidedPosition >= position;
         };
-        if (!isReady) {
+        if (!isReady || !tryAcquirePermit(pending)) {
             return false;
         }
         int ledger = view.getLedger();
@@ -127,6 +145,15 @@ public final class ReplicaQueries {
             case Query.Accounts _, Query.Totals _ -> snapshots.add(pending);
         }
         return true;
+    }
+
+    private boolean tryAcquirePermit(PendingQuery pending) {
+        return switch (pending.query) {
+            case Query.Statement _ -> queues.statementPermits.tryAcquire(pending);
+            case Query.Log _ -> queues.logPermits.tryAcquire(pending);
+            case Query.Accounts _ -> accountPermits.tryAcquire(pending);
+            default -> true;
+        };
     }
 
     private void answerInBackground(

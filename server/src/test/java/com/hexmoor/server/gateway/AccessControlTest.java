@@ -8,6 +8,7 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static com.hexmoor.server.gateway.Operations.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
@@ -17,9 +18,11 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.frame.Welcome;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class AccessControlTest {
@@ -116,6 +119,23 @@ class AccessControlTest {
                         .code())
                 .as("a credit within the scope")
                 .isNull();
+    }
+
+    @Test
+    void forgedCursorPastTheEndOfTheLogIsInvalid() {
+        ByteWriter cursor =
+                new ByteWriter().writeVarint(1L << 50).writeBoolean(true).writeSignedVarint(0);
+        var crc = new CRC32C();
+        crc.update(
+                new ByteWriter().writeInt(USD).writeLong(1).writeBytes(cursor).toByteArray());
+        String text = Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(cursor.writeInt((int) crc.getValue()).toByteArray());
+
+        Reply.Failure failure = fixture.admin.callGateway(
+                new Request.ReadStatement(0, USD, 1, 0, Long.MAX_VALUE, text, 10), Reply.Failure.class);
+        assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(failure.message()).contains("past the log's end");
     }
 
     @Test

@@ -10,12 +10,15 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BalanceReadsTest {
@@ -94,6 +97,24 @@ class BalanceReadsTest {
         assertThat(admitted.code()).isEqualTo(ErrorCode.TIMEOUT);
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_reads_in_flight"))
                 .isZero();
+    }
+
+    @Test
+    void largeReadsOfOnePrincipalTakeTurnsAndDoNotDelayAnothers() {
+        var largeFixture = GatewayFixture.startWithScriptedRelays(Map.of("gateway_max_balance_items", "100000"));
+        FrameClient other = largeFixture.connectWithNewToken("other", TokenRole.READ);
+        Request large = createBalanceRead(0, USD, LongStream.range(0, 10_000).toArray());
+        List<ScriptedRelay.BalanceRead> reads = largeFixture.relays.getFirst().balanceReads;
+        IntSupplier itemCount =
+                () -> reads.stream().mapToInt(read -> read.tokens().size()).sum();
+
+        largeFixture.admin.sendRequest(30, large);
+        largeFixture.admin.sendRequest(FrameClient.TIMEOUT_MILLIS, large);
+        other.sendRequest(FrameClient.TIMEOUT_MILLIS, large);
+        largeFixture.runForMillis(20);
+        assertThat(itemCount.getAsInt()).isEqualTo(20_000);
+        largeFixture.runForMillis(20);
+        assertThat(itemCount.getAsInt()).isEqualTo(30_000);
     }
 
     private ScriptedRelay.BalanceRead waitForRead(int relayIndex) {

@@ -55,7 +55,7 @@ class QueryAnswersTest {
             var request = new Request.ReadTotals(position, Request.ALL_LEDGERS, "");
             Reply.Totals totals = cluster.call(
                     Reply.Totals.class,
-                    (deadline, onReply) -> cluster.service.readTotals(position, request, deadline, onReply));
+                    (caller, onReply) -> cluster.service.readTotals(position, request, caller, onReply));
             assertThat(totals.ledgers())
                     .isEqualTo(IntStream.range(0, LEDGER_COUNT)
                             .mapToObj(index -> cluster.log.computeTotal(index, position))
@@ -122,7 +122,7 @@ class QueryAnswersTest {
             var request = new Request.ReadStatement(0, 0, ITEM_COUNT + 1, 0, 1001, cursor, 10);
             Reply.Failure failure = cluster.call(
                     Reply.Failure.class,
-                    (deadline, onReply) -> cluster.service.readStatement(0, request, deadline, onReply));
+                    (caller, onReply) -> cluster.service.readStatement(0, request, caller, onReply));
             assertThat(failure.code()).isEqualTo(cursor.isEmpty() ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_REQUEST);
         }
     }
@@ -174,7 +174,7 @@ class QueryAnswersTest {
             var request = new Request.ReadLog(readCount + 1, limit);
             RecordPage page = cluster.call(
                             Reply.Records.class,
-                            (deadline, onReply) -> cluster.service.readLog(endPosition, request, deadline, onReply))
+                            (caller, onReply) -> cluster.service.readLog(endPosition, request, caller, onReply))
                     .page();
             pageSize = page.getRecordCount();
             assertThat(pageSize).isEqualTo(Math.min(limit, endPosition - readCount));
@@ -203,7 +203,7 @@ class QueryAnswersTest {
             var request = new Request.ListAccounts(position, ledger, next, limit, "");
             Reply.Accounts page = cluster.call(
                     Reply.Accounts.class,
-                    (deadline, onReply) -> cluster.service.listAccounts(position, request, scope, deadline, onReply));
+                    (caller, onReply) -> cluster.service.listAccounts(position, request, scope, caller, onReply));
             assertThat(page.accounts()).hasSizeLessThanOrEqualTo(limit);
             accounts.addAll(page.accounts());
             next = page.nextAccount();
@@ -219,7 +219,7 @@ class QueryAnswersTest {
             var request = new Request.ReadStatement(0, ledger, account, fromMillis, toMillis, cursor, limit);
             Reply.Statement page = cluster.call(
                     Reply.Statement.class,
-                    (deadline, onReply) -> cluster.service.readStatement(ITEM_COUNT, request, deadline, onReply));
+                    (caller, onReply) -> cluster.service.readStatement(ITEM_COUNT, request, caller, onReply));
             assertThat(page.entries()).hasSizeLessThanOrEqualTo(limit);
             assertThat(page.nextCursor().isEmpty() || !page.nextCursor().equals(cursor))
                     .isTrue();

@@ -67,11 +67,16 @@ final class QueryCluster {
         IntStream.range(0, zones.size()).forEach(zone -> advanceZone(zone, executedPosition, decidedPosition));
     }
 
-    /** Starts a call, which receives a deadline and a callback, and returns the list that receives its reply. */
-    List<Reply> startCall(BiConsumer<Long, Consumer<Reply>> call) {
+    /** Starts a call, which receives a caller and a callback, and returns the list that receives its reply. */
+    List<Reply> startCall(BiConsumer<QueryCaller, Consumer<Reply>> call) {
         var replies = new ArrayList<Reply>();
         gateway.getRunningProcess()
-                .execute(() -> call.accept(gateway.getRunningProcess().getNanoTime() + TIMEOUT_NANOS, replies::add));
+                .execute(() -> call.accept(
+                        new QueryCaller(
+                                ModelLog.PRINCIPAL,
+                                gateway.getRunningProcess().getNanoTime() + TIMEOUT_NANOS,
+                                () -> false),
+                        replies::add));
         return replies;
     }
 
@@ -81,7 +86,7 @@ final class QueryCluster {
         return replies.getFirst();
     }
 
-    <T extends Reply> T call(Class<T> expectedType, BiConsumer<Long, Consumer<Reply>> call) {
+    <T extends Reply> T call(Class<T> expectedType, BiConsumer<QueryCaller, Consumer<Reply>> call) {
         Reply reply = awaitReply(startCall(call));
         assertThat(reply).isInstanceOf(expectedType);
         return expectedType.cast(reply);

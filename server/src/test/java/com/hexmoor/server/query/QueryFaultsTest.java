@@ -2,6 +2,7 @@ package com.hexmoor.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
@@ -11,6 +12,8 @@ import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +111,36 @@ class QueryFaultsTest {
         assertThat(cluster.replicas.getFirst().getFirst().captureCount).isEqualTo(1);
     }
 
+    @Test
+    void statementOvertakesTheFloodOfAnotherPrincipal() {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        cluster.zones.forEach(zone -> zone.setTaskDelayNanos(20 * Scheduler.MILLISECOND));
+        List<List<Reply>> flood = Stream.generate(() -> startStatement(7, () -> false))
+                .limit(1000)
+                .toList();
+        checkFailure(flood.getLast(), ErrorCode.OVERLOADED);
+
+        assertThat(cluster.awaitReply(startStatement(8, () -> false))).isInstanceOf(Reply.Statement.class);
+        assertThat(flood.stream().flatMap(List::stream).filter(Reply.Statement.class::isInstance))
+                .hasSizeLessThan(30);
+    }
+
+    @Test
+    void cancelledQueriesLeaveEveryReplica() {
+        var isCancelled = new AtomicBoolean();
+        List<List<Reply>> flood = Stream.generate(() -> startStatement(7, isCancelled::get))
+                .limit(1000)
+                .toList();
+        checkFailure(flood.getLast(), ErrorCode.OVERLOADED);
+        isCancelled.set(true);
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
+
+        List<Reply> replies = startStatement(7, () -> false);
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        assertThat(cluster.awaitReply(replies)).isInstanceOf(Reply.Statement.class);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lostOutcomeIsCorruptionAndAnotherReplicaAnswers(boolean readsLog) {
@@ -119,21 +152,32 @@ class QueryFaultsTest {
         assertThat(failures).singleElement().isInstanceOf(CorruptDataException.class);
     }
 
+    private List<Reply> startStatement(long principal, BooleanSupplier isCancelled) {
+        long account = cluster.log.items.stream()
+                .map(ModelLog.Item::operation)
+                .filter(operation -> operation.type == Operation.OPEN_ACCOUNT)
+                .findFirst()
+                .orElseThrow()
+                .account;
+        var request = new Request.ReadStatement(ITEM_COUNT, 0, account, Long.MIN_VALUE, Long.MAX_VALUE, "", 10);
+        return cluster.startCall((caller, onReply) -> cluster.service.readStatement(
+                ITEM_COUNT, request, new QueryCaller(principal, caller.deadlineNanos(), isCancelled), onReply));
+    }
+
     private List<Reply> startLookup() {
         var request = new Request.LookupTransfer(ITEM_COUNT, 0, 0, transfer.position(), "");
-        return cluster.startCall((deadline, onReply) ->
-                cluster.service.lookupTransfer(ITEM_COUNT, request, ModelLog.PRINCIPAL, deadline, onReply));
+        return cluster.startCall((caller, onReply) ->
+                cluster.service.lookupTransfer(ITEM_COUNT, request, ModelLog.PRINCIPAL, caller, onReply));
     }
 
     private List<Reply> startLogPage(long fromPosition) {
         var request = new Request.ReadLog(fromPosition, 100);
-        return cluster.startCall(
-                (deadline, onReply) -> cluster.service.readLog(ITEM_COUNT, request, deadline, onReply));
+        return cluster.startCall((caller, onReply) -> cluster.service.readLog(ITEM_COUNT, request, caller, onReply));
     }
 
     private List<Reply> startTotals(String nodeId) {
         var request = new Request.ReadTotals(300, 0, nodeId);
-        return cluster.startCall((deadline, onReply) -> cluster.service.readTotals(300, request, deadline, onReply));
+        return cluster.startCall((caller, onReply) -> cluster.service.readTotals(300, request, caller, onReply));
     }
 
     private void checkFound(List<Reply> replies) {

@@ -1,0 +1,28 @@
+package com.hexmoor.server.query;
+
+import org.agrona.collections.Long2LongHashMap;
+
+/** A limit of which each principal may take half of what the others leave. */
+final class PrincipalBudget {
+    private final Long2LongHashMap usedByPrincipal = new Long2LongHashMap(-1);
+    private long freeAmount;
+
+    PrincipalBudget(long limit) {
+        freeAmount = limit;
+    }
+
+    boolean tryAcquire(long principal, long amount) {
+        long usedAmount = usedByPrincipal.getOrDefault(principal, 0) + amount;
+        if (usedAmount > freeAmount) {
+            return false;
+        }
+        usedByPrincipal.put(principal, usedAmount);
+        freeAmount -= amount;
+        return true;
+    }
+
+    void release(long principal, long amount) {
+        usedByPrincipal.put(principal, usedByPrincipal.get(principal) - amount);
+        freeAmount += amount;
+    }
+}
