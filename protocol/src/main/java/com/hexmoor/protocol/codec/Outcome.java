@@ -37,6 +37,16 @@ public final class Outcome {
         return originalOutcome == ID_CONFLICT ? ID_CONFLICT : markDuplicate(originalOutcome);
     }
 
+    /** Returns the outcome of an operation whose id, or whose account number if it opens one, had other content before. */
+    public static int getConflict(boolean opensAccount) {
+        return opensAccount ? ACCOUNT_EXISTS : ID_CONFLICT;
+    }
+
+    /** Returns whether outcome proves that no earlier operation had claimed the id on any participant. */
+    public static boolean isFirstUse(int outcome) {
+        return outcome != UNDECIDED && outcome != ID_CONFLICT && outcome != ACCOUNT_EXISTS && !isDuplicate(outcome);
+    }
+
     public static int encodeLegFailure(int code, int legIndex) {
         return code | legIndex << 4 | LEG;
     }

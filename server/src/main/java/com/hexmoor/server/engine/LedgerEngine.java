@@ -2,12 +2,15 @@ package com.hexmoor.server.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.engine.plan.Decider;
+import com.hexmoor.server.engine.plan.OutcomeRecorder;
 import com.hexmoor.server.engine.plan.Plan;
 import com.hexmoor.server.engine.plan.PlanInput;
 import com.hexmoor.server.engine.plan.PlanPipeline;
 import com.hexmoor.server.engine.plan.PlanRunner;
+import com.hexmoor.server.engine.plan.ResultApplier;
 import com.hexmoor.server.engine.plan.SliceParser;
 import com.hexmoor.server.engine.plan.WorkerSelector;
 import com.hexmoor.server.engine.rules.IdKeys;
@@ -26,6 +29,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdCheckListener;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -50,7 +54,9 @@ public final class LedgerEngine {
     private static final long CAPTURE_POLL_INTERVAL_NANOS = 5_000_000;
 
     private final Accounts accounts;
-    private final AccountHash accountHash;
+    private final Boundaries boundaries = new Boundaries();
+    private final OutcomeRecorder recorder;
+    private final ResultApplier applier;
     private final Decider decider;
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
@@ -70,7 +76,8 @@ public final class LedgerEngine {
     private LogCursor cursor = LogCursor.START;
     private long markedPosition;
     private long lastOperationPosition;
-    private long nextHashPosition;
+    private boolean isHashingAccounts;
+    private ReplicaReport.@Nullable Hash accountHash;
     private long nextCaptureNanos;
 
     public LedgerEngine(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
@@ -80,10 +87,12 @@ public final class LedgerEngine {
         this.history = history;
         idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
-        accountHash = new AccountHash(accounts, hashRangeBits);
-        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
-        decider = new Decider(history, accounts.getQueuePools(), new OutcomeHash(hashRangeBits));
-        graph = decider.graph;
+        long hashRangePositions = 1L << hashRangeBits;
+        boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
+        recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
+        graph = new DependencyGraph(accounts.getQueuePools(), recorder);
+        applier = new ResultApplier(graph, recorder, history);
+        decider = new Decider(graph, recorder, history);
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
@@ -111,11 +120,25 @@ public final class LedgerEngine {
     }
 
     public long getDecidedCount() {
-        return decider.decidedCount;
+        return recorder.getDecidedCount();
     }
 
     public int getUndecidedCount() {
         return graph.getUndecidedCount();
+    }
+
+    /** Returns the heap that the undecided operations take. */
+    public long estimateUndecidedBytes() {
+        return graph.estimateBytes();
+    }
+
+    public long getAccountCount() {
+        return accounts.getCount();
+    }
+
+    /** Returns the receiver of completed id checks. Their effects spread in the next {@link #doWork}. */
+    public IdCheckListener getIdCheckListener() {
+        return applier;
     }
 
     /** Returns the number of queue entries that were published in chains. */
@@ -144,14 +167,13 @@ public final class LedgerEngine {
     /** Returns the hashes that a relay can compare with other replicas'. */
     public List<ReplicaReport.Hash> collectHashes() {
         var hashes = new ArrayList<ReplicaReport.Hash>();
-        hashes.add(decider.outcomeHash.closeRanges(getDecidedPosition()));
+        hashes.add(recorder.outcomeHash.closeRanges(getDecidedPosition()));
         if (graph.getUndecidedCount() == 0) {
             hashes.add(new ReplicaReport.Hash(
                     cursor.position(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, getStateHash()));
         }
-        ReplicaReport.Hash completed = accountHash.getCompleted();
-        if (completed != null) {
-            hashes.add(completed);
+        if (accountHash != null) {
+            hashes.add(accountHash);
         }
         return hashes;
     }
@@ -162,7 +184,7 @@ public final class LedgerEngine {
     }
 
     public long getStateHash() {
-        return accounts.getHash() + decider.outcomeHash.getTotal();
+        return accounts.getHash() + recorder.outcomeHash.getTotal();
     }
 
     public long findLocation(long principal, long idHigh, long idLow) {
@@ -186,22 +208,22 @@ public final class LedgerEngine {
             // Neither job can be split, so they run side by side.
             runtime.getWorkers().runAll(2, task -> {
                 if (task == 0) {
-                    decider.addResults(results, 0, startPosition);
+                    applier.addResults(results, 0, startPosition);
                 } else {
                     parser.prefetchItems();
-                    parser.parseBefore(nextHashPosition);
+                    parser.parseBefore(boundaries.getLimitPosition());
                 }
             });
         } else {
             applyResults(results, 0, startPosition);
-            parser.parseBefore(nextHashPosition);
+            parser.parseBefore(boundaries.getLimitPosition());
         }
         while (parser.hasRemaining()) {
-            hashAccountsIfDue(parser.getNextPosition());
-            parser.parseBefore(nextHashPosition);
+            splitInputBefore(parser.getNextPosition());
+            parser.parseBefore(boundaries.getLimitPosition());
         }
         finishInput(end);
-        if (decider.hasSkippedLaterResults()) {
+        if (applier.hasSkippedLaterResults()) {
             applyResults(results, startPosition, Long.MAX_VALUE);
         }
     }
@@ -224,7 +246,7 @@ public final class LedgerEngine {
             if (record.isMark()) {
                 end = record.getCursor();
             } else {
-                hashAccountsIfDue(record.position);
+                splitInputBefore(record.position);
                 long slot = inHistory ? -1 : history.reserve(record.position, record.timeMillis, record.payloadLength);
                 input.addOperation(
                         record.position,
@@ -250,11 +272,11 @@ public final class LedgerEngine {
 
     /** Returns the outcomes, reads and chain links that are new. The caller clears the stream once it has sent them. */
     public ResultStream collectPublication(boolean hasSubscribers) {
-        publisher.publishReads(ledger, decider.results);
+        publisher.publishReads(ledger, recorder.results);
         if (hasSubscribers && accounts.scheduling == Scheduling.DEFERRED) {
-            publisher.publishChains(decider.results);
+            publisher.publishChains(recorder.results);
         }
-        return decider.results;
+        return recorder.results;
     }
 
     /** Reports account as of the cursor, now or once the operations on it are decided. */
@@ -270,6 +292,21 @@ public final class LedgerEngine {
     public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
         long position = cursor.position();
         captures.add(new AccountCapture(accounts, visitor, () -> onCaptured.accept(position)));
+    }
+
+    /** Passes the hash of all accounts after the last executed operation to onCaptured, once that is decided. */
+    public void captureAccountHash(LongConsumer onCaptured) {
+        AccountHash.capture(accounts, onCaptured);
+    }
+
+    /**
+     * Has onBoundary called for each multiple of intervalPositions after the cursor, when exactly the operations through it
+     * are executed. Of several multiples with no operation between them, some may be skipped but not the last. The listener may
+     * start captures, but the cursor is then still at the start of the input.
+     */
+    public void addBoundaryListener(long intervalPositions, LongConsumer onBoundary) {
+        boundaries.addListener(
+                (cursor.position() / intervalPositions + 1) * intervalPositions, intervalPositions, onBoundary);
     }
 
     /** Starts a snapshot of the account tables, which {@link #encodeState} at the same cursor completes. */
@@ -296,7 +333,7 @@ public final class LedgerEngine {
     public void encodeState(ByteWriter out) {
         cursor.encode(out);
         out.writeSizedBytes(accounts.getIssued().toByteArray());
-        decider.outcomeHash.encode(out);
+        recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
     }
 
@@ -304,15 +341,13 @@ public final class LedgerEngine {
         cursor = LogCursor.decode(in);
         markedPosition = cursor.position();
         lastOperationPosition = cursor.position();
-        nextHashPosition = accountHash.getNextRangeStart(cursor.position());
+        boundaries.skipThrough(cursor.position());
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
-        decider.outcomeHash.decode(in);
+        recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
-            if (decision.originalPosition != 0) {
-                decider.waitForOriginal(decision);
-            } else {
-                history.read(decision.position, record);
+            history.read(decision.position, record);
+            if (record.outcome != Outcome.UNDECIDED) {
                 graph.addOutcome(decision, record.outcome);
             }
         }
@@ -321,9 +356,9 @@ public final class LedgerEngine {
 
     private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
         try {
-            decider.addResults(results, afterPosition, throughPosition);
+            applier.addResults(results, afterPosition, throughPosition);
         } finally {
-            decider.storeOutcomes();
+            recorder.storeDeferredOutcomes();
         }
         graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
     }
@@ -373,13 +408,23 @@ public final class LedgerEngine {
         }
     }
 
-    /** Replicas see different slice boundaries, so the input is split before the first operation of each hash range. */
-    private void hashAccountsIfDue(long position) {
-        if (position >= nextHashPosition) {
+    /** Executes the input so far, and notifies the listeners, if a boundary lies before position. */
+    private void splitInputBefore(long position) {
+        if (position >= boundaries.getLimitPosition()) {
             runInput();
             graph.drain();
-            accountHash.startCapture(position);
-            nextHashPosition = accountHash.getNextRangeStart(position);
+            boundaries.notifyThrough(position - 1);
+        }
+    }
+
+    /** Skips the range that ends at lastPosition if the previous hash is still incomplete. */
+    private void hashAccounts(long lastPosition) {
+        if (!isHashingAccounts) {
+            isHashingAccounts = true;
+            captureAccountHash(value -> {
+                isHashingAccounts = false;
+                accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value);
+            });
         }
     }
 
@@ -398,6 +443,7 @@ public final class LedgerEngine {
     }
 
     private void finishInput(LogCursor end) {
+        splitInputBefore(end.position() + 1);
         runInput();
         cursor = end;
         if (input.inHistory) {

@@ -3,8 +3,6 @@ package com.hexmoor.server.graph;
 import static com.hexmoor.server.graph.IdAllocator.NONE;
 import static java.util.Objects.requireNonNull;
 
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,13 +69,13 @@ public final class AccountQueue extends Bounds {
         return observerCount;
     }
 
-    public boolean hasUndecidedClose() {
-        return tracker != null && tracker.closeCount > 0;
+    public boolean hasUndecidedUpdate() {
+        return tracker != null && tracker.updateCount > 0;
     }
 
     /** Evaluates a check as of the end of the queue. */
     public long evaluate(long minimum, long maximum, int code) {
-        return hasUndecidedClose() ? LegRead.UNSETTLED : evaluate(minimum, maximum, code, pool.exactOnly);
+        return hasUndecidedUpdate() ? LegRead.UNSETTLED : evaluate(minimum, maximum, code, pool.exactOnly);
     }
 
     /** Applies an amount that is already committed, after every entry. */
@@ -92,11 +90,17 @@ public final class AccountQueue extends Bounds {
         return linkEntry(createEntry(position, amount, rank, code, minimum, maximum));
     }
 
-    /** Like {@link #append}, for an update that closes the account and leaves it with overdraftLimit. */
-    public int appendClose(long position, int code, long minimum, long maximum, long overdraftLimit) {
+    /** Appends a leg of checkedAmount behind an undecided update. amount is 0 if its operation cannot commit. */
+    public int appendUnboundLeg(long position, long amount, int rank, long checkedAmount) {
+        return append(position, amount, rank, Entry.UNBOUND, checkedAmount, 0);
+    }
+
+    /** Like {@link #append}, for an update to overdraftLimit and state. code is UNBOUND behind an undecided update. */
+    public int appendUpdate(long position, int code, long minimum, long maximum, long overdraftLimit, int state) {
         Entry entry = createEntry(position, 0, Rank.ACCOUNT, code, minimum, maximum);
-        entry.closes = true;
+        entry.isUpdate = true;
         entry.getDetail().overdraftLimit = overdraftLimit;
+        entry.getDetail().state = state;
         return linkEntry(entry);
     }
 
@@ -153,8 +157,8 @@ public final class AccountQueue extends Bounds {
         if (tracker != null) {
             tracker.onAmountDecided(entry.position, entry.amount, committed);
             tracker.onResolve(entry, applied);
-            if (entry.closes && committed) {
-                applyClose(entry);
+            if (entry.isUpdate && entry.code != Entry.UNBOUND) {
+                resolveFirstUpdate(entry, committed);
             }
         }
         Entry next = entry.next;
@@ -207,17 +211,21 @@ public final class AccountQueue extends Bounds {
         return observerCount > 0 && unorderedCount == 0 && sentinel.next.isBalanceRead;
     }
 
-    /** Every later check is still unsettled, because none is evaluated behind an undecided close. */
-    private void applyClose(Entry close) {
-        long overdraftLimit = close.getDetail().overdraftLimit;
-        pool.owner.onClosed(this, overdraftLimit);
-        for (Entry entry = close.next; !entry.isSentinel(); entry = entry.next) {
+    /** Applies update if it committed, and binds the entries through the next update. */
+    private void resolveFirstUpdate(Entry update, boolean committed) {
+        TermsStore terms = requireNonNull(pool.terms);
+        if (committed) {
+            terms.applyUpdate(account, update.getDetail().overdraftLimit, update.getDetail().state);
+        }
+        for (Entry entry = update.next; !entry.isSentinel(); entry = entry.next) {
             if (entry.isBalanceRead) {
-                entry.getDetail().overdraftLimit = overdraftLimit;
-                entry.getDetail().state = Operation.STATE_CLOSED;
-            } else if (entry.code != Entry.SETTLED && entry.code != Outcome.CONDITION_FAILED) {
-                // No balance lies in the empty interval.
-                entry.setCheck(Outcome.ACCOUNT_CLOSED, 1, 0);
+                entry.getDetail().overdraftLimit = terms.getOverdraftLimit(account);
+                entry.getDetail().state = terms.getState(account);
+            } else if (entry.isUpdate) {
+                terms.bindUpdate(account, entry.getDetail().state, entry);
+                return;
+            } else if (entry.code == Entry.UNBOUND) {
+                terms.bindLeg(account, entry.minimum, entry);
             }
         }
     }
@@ -227,7 +235,7 @@ public final class AccountQueue extends Bounds {
         entry.position = position;
         entry.amount = amount;
         entry.rank = (byte) rank;
-        entry.closes = false;
+        entry.isUpdate = false;
         entry.isBalanceRead = false;
         entry.setCheck(code, minimum, maximum);
         return entry;
@@ -248,7 +256,7 @@ public final class AccountQueue extends Bounds {
 
     private int linkEntry(Entry entry) {
         insertBefore(sentinel, entry);
-        if (tracker == null && (entry.code != Entry.SETTLED || entry.closes)) {
+        if (tracker == null && (entry.code != Entry.SETTLED || entry.isUpdate)) {
             tracker = new QueueTracker(this);
             pool.trackers.add(tracker);
         }

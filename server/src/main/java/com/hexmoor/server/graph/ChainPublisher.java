@@ -85,7 +85,7 @@ public final class ChainPublisher {
         }
         while (!tracker.firstUnpublished.isSentinel()) {
             Entry entry = tracker.firstUnpublished;
-            if (entry.closes) {
+            if (entry.isUpdate) {
                 return;
             }
             tracker.linkCorrection += entry.delta;

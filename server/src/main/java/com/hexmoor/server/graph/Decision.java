@@ -19,19 +19,20 @@ public final class Decision extends ReadSet {
     /** 0 while the decision is in the pool. */
     public long position;
 
-    /** Where the operation's record is: in a replica's history, or in a relay's window. */
-    public long location;
-
-    /** On a replica: when to start asking other replicas for the outcome. */
+    /** When to start asking other replicas for the outcome. */
     public long repairNanos;
 
-    /** On a replica: the operation that this one repeats, or 0. */
-    public long originalPosition;
+    /** Whether the operation opens an account. It is set only while the id check is pending. */
+    public boolean opensAccount;
 
-    public long originalTimeMillis;
+    /**
+     * While the id check is pending: the smallest own read if all others passed and are not yet published, or else
+     * UNSETTLED.
+     */
+    public long withheldRead;
 
-    /** On a replica: the next repeat that waits for the same outcome. */
-    public @Nullable Decision nextDuplicate;
+    /** The rank of this ledger's id check while that is pending, or -1. */
+    byte pendingIdRank;
 
     // The ranks that this node's own state was read for, and the first failure among them.
     long ownLow;
@@ -99,16 +100,18 @@ public final class Decision extends ReadSet {
                 : (int) (packedParticipants >>> (index * PACKED_LEDGER_BITS)) & ((1 << PACKED_LEDGER_BITS) - 1);
     }
 
-    public boolean hasEntries() {
-        return firstEntry != null;
+    /** Keeps the operation undecided until {@link DependencyGraph#completeIdCheck}, unless its outcome proves the id fresh. */
+    public void waitForIdCheck(int idRank) {
+        pendingIdRank = (byte) idRank;
     }
 
-    /** Copies the participants to target, and returns their count. */
-    public int copyParticipants(int[] target) {
-        for (int index = 0; index < participantCount; index++) {
-            target[index] = getParticipant(index);
-        }
-        return participantCount;
+    /** Returns the rank of this ledger's id check while that is pending, or -1. */
+    public int getPendingIdRank() {
+        return pendingIdRank;
+    }
+
+    public boolean hasEntries() {
+        return firstEntry != null;
     }
 
     /** Adds an own read that passed, which the caller publishes itself. Another ledger's reads must be pending. */
@@ -159,18 +162,6 @@ public final class Decision extends ReadSet {
         firstEntry = entry;
     }
 
-    void removeEntry(Entry removed) {
-        Entry entry = firstEntry;
-        firstEntry = null;
-        while (entry != null) {
-            Entry next = entry.nextInDecision;
-            if (!entry.equals(removed)) {
-                addEntry(entry);
-            }
-            entry = next;
-        }
-    }
-
     /** Returns false if the reads so far neither decide the operation nor release its amounts. */
     boolean needsUpdate() {
         return failure != NO_FAILURE || (pendingLow | pendingHigh) == 0;
@@ -196,9 +187,10 @@ public final class Decision extends ReadSet {
         ownLow = 0;
         ownHigh = 0;
         ownFailure = NO_FAILURE;
-        originalPosition = 0;
-        originalTimeMillis = 0;
-        nextDuplicate = null;
+
+        pendingIdRank = -1;
+        opensAccount = false;
+        withheldRead = LegRead.UNSETTLED;
         clearReads();
         knownOutcome = Outcome.UNDECIDED;
     }

@@ -76,7 +76,7 @@ final class DecisionTable {
     private Decision expandOperation(int index) {
         Decision decision = allocateDecision(log.getPosition(index));
         decision.logIndex = index;
-        decision.location = log.getLocation(index);
+
         decision.repairNanos = log.getRepairNanos(index);
         decision.setShape(log.getShape(index) >>> Byte.SIZE);
         decision.setPackedParticipants(log.getPackedParticipants(index));

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * entries, which may settle further checks. Changes take effect in {@link #drain}.
  */
 public final class DependencyGraph {
-    /** The result of {@link #decidePassedOperation} if it did nothing. */
-    public static final long NO_LOCATION = -1;
+    // The heap of an operation with its decision, and of an unordered leg with its sums, spare capacity included.
+    private static final int OPERATION_BYTES = 384;
+    private static final int UNORDERED_LEG_BYTES = 64;
 
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
     private static final int UNTHROTTLED_ENTRY_COUNT = 16_384;
@@ -27,10 +28,22 @@ public final class DependencyGraph {
     /** Older operations than this many have their legs ordered by a search, so that no search visits them again. */
     private static final int MAX_SEARCHED_OPERATIONS = 16_384;
 
+    /** What {@link #decidePassedOperation} did. */
+    public enum PassedResult {
+        /** The operation is unknown, or has a {@link Decision}. */
+        NOT_DECIDED,
+        DECIDED,
+        /** It was decided and had an entry in a queue, so a published chain may name it. */
+        DECIDED_IN_QUEUE
+    }
+
     /** Receives the graph's results. */
     public interface Listener {
         /** decision is recycled when this returns. */
         void onDecided(Decision decision, int outcome);
+
+        /** The update at position has committed, and is about to change account. */
+        default void onUpdateCommitted(long position, long account) {}
 
         /** A queue that {@link ChainPublisher} has published has become empty. */
         default void onChainEnd(long account) {}
@@ -40,11 +53,11 @@ public final class DependencyGraph {
     final ReadBuffer unpublishedReads = new ReadBuffer();
 
     private final Listener listener;
-    private final boolean publishesReads;
+
     private final int poolIndexBits;
     private final int poolIndexMask;
 
-    /** The sums of each pool; empty on a relay. */
+    /** The sums of each pool. */
     private final PendingSums[] poolSums;
 
     private final DecisionTable decisions = new DecisionTable();
@@ -58,11 +71,11 @@ public final class DependencyGraph {
     private long nextVisitNanos;
 
     /** The pools must have no entries yet, and either all or none have {@link PendingSums}. */
-    public DependencyGraph(List<QueuePool> pools, boolean publishesReads, Listener listener) {
+    public DependencyGraph(List<QueuePool> pools, Listener listener) {
         this.pools = pools.toArray(QueuePool[]::new);
         poolSums =
                 pools.stream().map(pool -> pool.sums).filter(Objects::nonNull).toArray(PendingSums[]::new);
-        this.publishesReads = publishesReads;
+
         this.listener = listener;
         poolIndexBits = Integer.SIZE - Integer.numberOfLeadingZeros(pools.size() - 1);
         poolIndexMask = (1 << poolIndexBits) - 1;
@@ -74,6 +87,16 @@ public final class DependencyGraph {
 
     public int getUndecidedCount() {
         return decisions.getCount();
+    }
+
+    /** Returns the heap that the undecided operations take. */
+    public long estimateBytes() {
+        long byteCount =
+                (long) OPERATION_BYTES * getUndecidedCount() + (long) UNORDERED_LEG_BYTES * log.getLiveCheckCount();
+        for (QueuePool pool : pools) {
+            byteCount += pool.estimateBytes();
+        }
+        return byteCount;
     }
 
     /** Returns the undecided operation that was created first. */
@@ -99,9 +122,8 @@ public final class DependencyGraph {
      * Adds an operation on several ledgers whose id check, at idRank, and other own checks all passed. The caller
      * publishes that, and adds each of the other checks by {@link #addPassedCheck}.
      */
-    public void addPassedOperation(
-            long position, long location, long repairNanos, int shape, int idRank, long packedParticipants) {
-        log.appendPassed(position, location, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
+    public void addPassedOperation(long position, long repairNanos, int shape, int idRank, long packedParticipants) {
+        log.appendPassed(position, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
     }
 
     /** handle is from {@link PendingSums#addPassedLeg}, or 0 for a check without an amount. */
@@ -109,18 +131,15 @@ public final class DependencyGraph {
         log.appendCheck(rank, handle, amount);
     }
 
-    /**
-     * Decides a passed operation and returns its location, without calling the listener. Returns NO_LOCATION if the
-     * operation is unknown or has a {@link Decision}.
-     */
-    public long decidePassedOperation(long position, boolean committed) {
+    /** Decides an operation from {@link #addPassedOperation} without calling the listener. */
+    public PassedResult decidePassedOperation(long position, boolean committed) {
         int index = log.findOperation(position);
         if (index == NONE || log.getDecisionId(index) != NONE) {
-            return NO_LOCATION;
+            return PassedResult.NOT_DECIDED;
         }
-        decideLoggedChecks(index, committed);
+        boolean hadEntries = decideLoggedChecks(index, committed);
         log.removeOperation(index);
-        return log.getLocation(index);
+        return hadEntries ? PassedResult.DECIDED_IN_QUEUE : PassedResult.DECIDED;
     }
 
     /** Makes an entry, by the handle that its queue returned, part of decision. */
@@ -150,20 +169,13 @@ public final class DependencyGraph {
         }
     }
 
-    /** Has the next drain evaluate the checks that were appended to queue without evaluation. */
-    public void scheduleAdvance(AccountQueue queue) {
-        queue.pool.markDirty(queue);
-    }
-
     /** Adds a read of this node's own state. */
     public void addOwnRead(Decision decision, int rank, long read) {
         decision.addOwnRead(rank, read);
         if (decision.needsUpdate()) {
             markReady(decision);
         }
-        if (publishesReads) {
-            Decision.writeRead(unpublishedReads.continueRecord(decision.position), rank, read);
-        }
+        Decision.writeRead(unpublishedReads.continueRecord(decision.position), rank, read);
     }
 
     /** Adds the body of a reads record. Repeated reads, from any replica, change nothing. */
@@ -185,6 +197,12 @@ public final class DependencyGraph {
     /** Decides an operation by an outcome that was computed elsewhere. */
     public void addOutcome(Decision decision, int outcome) {
         decision.knownOutcome = (short) outcome;
+        markReady(decision);
+    }
+
+    /** Ends the wait for decision's id check. The caller adds its read, or the outcome of a repeated id. */
+    public void completeIdCheck(Decision decision) {
+        decision.pendingIdRank = -1;
         markReady(decision);
     }
 
@@ -249,35 +267,25 @@ public final class DependencyGraph {
         return visitedCount;
     }
 
-    /** Adds the stalled accounts that have limit unsettled checks, or risk more; returns all stalled checks. */
+    /**
+     * Adds the stalled accounts that have limit unsettled checks, or risk more. An account on which credits wait too is added
+     * as its complement. Returns the number of stalled checks, counting at most limit for an account, because one account is
+     * no reason to refuse the others.
+     */
     public int findSaturatedAccounts(int limit, List<Long> accounts) {
         int stalledCheckCount = 0;
         for (QueuePool pool : pools) {
             for (QueueTracker tracker : pool.trackers) {
                 // A queue that is merely long, and moves, is no reason to refuse work.
                 if (tracker.stalledRescanCount >= 20) {
-                    stalledCheckCount += tracker.unsettledCount;
+                    stalledCheckCount += Math.min(tracker.unsettledCount, limit);
                     if (tracker.unsettledCount >= limit || tracker.risksMoreStalledChecks()) {
-                        accounts.add(tracker.queue.account);
+                        accounts.add(tracker.stallsEveryCheck() ? ~tracker.queue.account : tracker.queue.account);
                     }
                 }
             }
         }
         return stalledCheckCount;
-    }
-
-    /** Removes every entry of a queue without deciding its operations. */
-    public void discardEntries(AccountQueue queue) {
-        while (!queue.isEmpty()) {
-            Entry entry = queue.sentinel.next;
-            requireNonNull(entry.decision).removeEntry(entry);
-            queue.resolve(entry, false);
-        }
-    }
-
-    /** Recycles a decision that has no entries. The graph must be drained. */
-    public void removeDecision(Decision decision) {
-        decisions.removeDecision(decision);
     }
 
     /** Makes entries of at least the unordered legs whose handles satisfy isSelected. The graph must be drained. */
@@ -313,10 +321,14 @@ public final class DependencyGraph {
         return poolSums[~unorderedHandle & poolIndexMask];
     }
 
-    private void decideLoggedChecks(int index, boolean committed) {
+    /** Returns whether any of them is an entry. */
+    private boolean decideLoggedChecks(int index, boolean committed) {
+        boolean hasEntries = false;
         for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
+            hasEntries |= log.getHandle(check) > 0;
             decideCheck(log.getHandle(check), log.getAmount(check), committed);
         }
+        return hasEntries;
     }
 
     private void markReady(Decision decision) {
@@ -338,6 +350,7 @@ public final class DependencyGraph {
     }
 
     private void update(Decision decision) {
+
         boolean hasKnownOutcome = decision.knownOutcome != Outcome.UNDECIDED;
         if (!hasKnownOutcome) {
             settleChecksAtCursors(decision);
@@ -345,6 +358,14 @@ public final class DependencyGraph {
         decision.ready = false;
         int outcome = hasKnownOutcome ? decision.checkKnownOutcome() : decision.decide();
         boolean committed = outcome == Outcome.COMMITTED;
+        Entry firstEntry = decision.firstEntry;
+        if (committed && firstEntry != null && firstEntry.isUpdate) {
+            if (firstEntry.code == Entry.UNBOUND) {
+                // An account's updates apply in order. Settling this one's check makes the decision ready again.
+                return;
+            }
+            listener.onUpdateCommitted(decision.position, firstEntry.queue.account);
+        }
         if (decision.hasLoggedChecks && (outcome != Outcome.UNDECIDED || decision.failure != Decision.NO_FAILURE)) {
             int index = decisions.findIndex(decision);
             decideLoggedChecks(index, committed);
@@ -358,8 +379,11 @@ public final class DependencyGraph {
                 }
             }
             decision.firstEntry = null;
-            listener.onDecided(decision, outcome);
-            removeDecision(decision);
+            // The record of a reused id names the first use, which only the id check can find.
+            if (decision.pendingIdRank < 0 || Outcome.isFirstUse(outcome)) {
+                listener.onDecided(decision, outcome);
+                decisions.removeDecision(decision);
+            }
         } else if (decision.failure != Decision.NO_FAILURE) {
             releaseAmounts(decision);
         }

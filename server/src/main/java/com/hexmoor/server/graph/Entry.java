@@ -1,5 +1,6 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.protocol.codec.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,12 @@ public final class Entry {
     /** The code of an entry whose check is settled, or that has none. */
     public static final int SETTLED = 0;
 
-    /** The fields that only a close or a balance read uses. */
+    /** The code of a leg or an update behind an undecided update; see {@link TermsStore}. */
+    public static final int UNBOUND = (1 << Outcome.CODE_BITS) - 1;
+
+    /** The fields that only an update or a balance read uses. */
     static final class Detail {
-        /** The account's limit and state as of the entry. */
+        /** An update's new limit and state, or those that a balance read reports. */
         long overdraftLimit;
 
         int state;
@@ -45,7 +49,7 @@ public final class Entry {
     /** The committed amounts between the previous entry and this one; for the head, the exact balance before it. */
     long delta;
 
-    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. */
+    /** The check: the balance before the entry must lie in [minimum, maximum], or it fails with the code. An unbound leg keeps its amount in minimum, which an early release leaves intact. */
     long minimum;
 
     long maximum;
@@ -53,8 +57,8 @@ public final class Entry {
     byte code;
     byte rank;
 
-    /** Whether the operation closes the account, so that later entries cannot know the account's state. */
-    boolean closes;
+    /** Whether the operation may change the account's limit or state, so that later entries cannot know them. */
+    boolean isUpdate;
 
     boolean isBalanceRead;
 
@@ -84,7 +88,7 @@ public final class Entry {
         return code == SETTLED ? Long.MAX_VALUE : maximum;
     }
 
-    void setCheck(int failureCode, long minimum, long maximum) {
+    public void setCheck(int failureCode, long minimum, long maximum) {
         code = (byte) failureCode;
         this.minimum = minimum;
         this.maximum = maximum;

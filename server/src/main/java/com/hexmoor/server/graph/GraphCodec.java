@@ -17,8 +17,8 @@ public final class GraphCodec {
         var ownReads = new ByteWriter();
         out.writeVarint(graph.getUndecidedCount());
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
-            out.writeVarint(decision.position).writeVarint(decision.location);
-            out.writeVarint(decision.originalPosition).writeVarint(decision.originalTimeMillis);
+            out.writeVarint(decision.position).writeSignedVarint(decision.pendingIdRank);
+            out.writeBoolean(decision.opensAccount).writeVarint(decision.knownOutcome);
             out.writeLong(decision.pendingLow).writeLong(decision.pendingHigh).writeInt(decision.failure);
             decision.writeOwnReads(ownReads.clear());
             out.writeVarint(ownReads.getLength()).writeBytes(ownReads);
@@ -38,9 +38,9 @@ public final class GraphCodec {
         var participants = new int[Operation.MAX_PARTICIPANTS];
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             Decision decision = graph.createDecision(in.readVarint());
-            decision.location = in.readVarint();
-            decision.originalPosition = in.readVarint();
-            decision.originalTimeMillis = in.readVarint();
+            decision.pendingIdRank = (byte) in.readSignedVarint();
+            decision.opensAccount = in.readBoolean();
+            decision.knownOutcome = (short) in.readVarint();
             decision.pendingLow = in.readLong();
             decision.pendingHigh = in.readLong();
             decision.failure = in.readInt();
@@ -67,7 +67,10 @@ public final class GraphCodec {
                 out.writeVarint(entry.position).writeSignedVarint(delta);
                 out.writeSignedVarint(entry.amount).writeByte(entry.rank).writeByte(entry.code);
                 out.writeSignedVarint(entry.getMinimum()).writeSignedVarint(entry.getMaximum());
-                out.writeBoolean(entry.closes).writeVarint(entry.closes ? entry.getDetail().overdraftLimit : 0);
+                out.writeBoolean(entry.isUpdate);
+                if (entry.isUpdate) {
+                    out.writeSignedVarint(entry.getDetail().overdraftLimit).writeSignedVarint(entry.getDetail().state);
+                }
                 delta = 0;
             }
         }
@@ -87,12 +90,12 @@ public final class GraphCodec {
             int code = in.readByte();
             long minimum = in.readSignedVarint();
             long maximum = in.readSignedVarint();
-            boolean closes = in.readBoolean();
-            long overdraftLimit = in.readVarint();
+            boolean isUpdate = in.readBoolean();
             graph.attach(
                     requireNonNull(graph.findDecision(position)),
-                    closes
-                            ? queue.appendClose(position, code, minimum, maximum, overdraftLimit)
+                    isUpdate
+                            ? queue.appendUpdate(position, code, minimum, maximum, in.readSignedVarint(), (int)
+                                    in.readSignedVarint())
                             : queue.append(position, amount, rank, code, minimum, maximum));
         }
     }

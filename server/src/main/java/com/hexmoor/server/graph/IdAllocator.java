@@ -27,6 +27,10 @@ final class IdAllocator extends Padded {
         return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
     }
 
+    int getUsedCount() {
+        return usedCount - Long.bitCount(reservedBits);
+    }
+
     void releaseId(int id) {
         usedBits[id >>> 6] &= ~(1L << id);
         usedCount--;

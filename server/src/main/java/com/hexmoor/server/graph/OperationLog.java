@@ -22,10 +22,9 @@ final class OperationLog {
     /** Its shape in the high half, and its decision's id in the low half. */
     private static final int STATE = 2;
 
-    private static final int LOCATION = 3;
-    private static final int REPAIR_NANOS = 4;
-    private static final int PARTICIPANTS = 5;
-    private static final int STRIDE = 6;
+    private static final int REPAIR_NANOS = 3;
+    private static final int PARTICIPANTS = 4;
+    private static final int STRIDE = 5;
 
     private static final int MIN_CAPACITY = 16;
     private static final int MIN_SPARSE_COUNT = 256;
@@ -43,12 +42,18 @@ final class OperationLog {
     private int firstIndex = 1;
     private int limitIndex = 1;
     private int checkCount;
+    private int liveCheckCount;
     private int operationCount;
     private int firstUnhashedIndex = 1;
     private int lastFoundIndex = NONE;
 
     int getOperationCount() {
         return operationCount;
+    }
+
+    /** Returns the number of checks of the operations that are not removed. */
+    int getLiveCheckCount() {
+        return liveCheckCount;
     }
 
     int getLimitIndex() {
@@ -114,10 +119,10 @@ final class OperationLog {
     }
 
     /** Appends an operation that has no decision, with what one would need. */
-    void appendPassed(long position, long location, long repairNanos, long packedParticipants, int shape) {
+    void appendPassed(long position, long repairNanos, long packedParticipants, int shape) {
         int offset = appendOperation(position, (long) shape << 32) * STRIDE;
         operations[offset + PARTICIPANTS] = packedParticipants;
-        operations[offset + LOCATION] = location;
+
         operations[offset + REPAIR_NANOS] = repairNanos;
     }
 
@@ -137,6 +142,7 @@ final class OperationLog {
     /** Adds a check to the newest operation. */
     void appendCheck(int rank, int handle, long amount) {
         int check = checkCount++;
+        liveCheckCount++;
         if (2 * check == checks.length) {
             checks = Arrays.copyOf(checks, 2 * checks.length);
         }
@@ -147,14 +153,11 @@ final class OperationLog {
     void removeOperation(int index) {
         operations[index * STRIDE + POSITION] = 0;
         operationCount--;
+        liveCheckCount -= getCheckLimit(index) - getFirstCheck(index);
     }
 
     long getPosition(int index) {
         return operations[index * STRIDE + POSITION];
-    }
-
-    long getLocation(int index) {
-        return operations[index * STRIDE + LOCATION];
     }
 
     long getRepairNanos(int index) {

@@ -226,7 +226,7 @@ public final class PendingSums extends Padded {
             int offset = tag * STRIDE;
             bounds.reset(balance);
             bounds.addSums(records[offset + DEBITS], records[offset + CREDITS], (int) records[offset + STATE]);
-        } else if (queue.hasUndecidedClose()) {
+        } else if (queue.hasUndecidedUpdate()) {
             return LegRead.UNSETTLED;
         } else {
             bounds.copyFrom(queue);

@@ -17,10 +17,10 @@ public final class QueuePool extends Padded {
     public interface Owner {
         /** The last entry is gone; the owner may release queue. */
         void onEmpty(AccountQueue queue);
-
-        /** A close of queue's account has committed. */
-        void onClosed(AccountQueue queue, long overdraftLimit);
     }
+
+    private static final int QUEUE_BYTES = 448;
+    private static final int ENTRY_BYTES = 168;
 
     final boolean exactOnly;
     final Owner owner;
@@ -33,9 +33,13 @@ public final class QueuePool extends Padded {
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    /** Null on a relay, whose chains are ordered. */
+    /** Null if every leg gets an entry. */
     @Nullable
     PendingSums sums;
+
+    /** Needed only for queues that get updates. */
+    @Nullable
+    TermsStore terms;
 
     // Set by the graph.
     int index;
@@ -50,6 +54,15 @@ public final class QueuePool extends Padded {
     public QueuePool(Scheduling scheduling, Owner owner) {
         this.exactOnly = scheduling == Scheduling.LOCKS;
         this.owner = owner;
+    }
+
+    public void setTermsStore(TermsStore store) {
+        terms = store;
+    }
+
+    /** Returns the heap of the queues and entries in use, with the spare records that their arrays may hold. */
+    long estimateBytes() {
+        return (long) QUEUE_BYTES * queueIds.getUsedCount() + (long) ENTRY_BYTES * entryIds.getUsedCount();
     }
 
     AccountQueue getQueue(int id) {

@@ -2,7 +2,9 @@ package com.hexmoor.server.graph;
 
 import static java.util.Objects.requireNonNull;
 
-/** The cursor and the published chain of a queue. Only a queue that recently had unsettled checks or closes has one. */
+import com.hexmoor.protocol.codec.Outcome;
+
+/** The cursor and the published chain of a queue. Only a queue that recently had unsettled checks or updates has one. */
 final class QueueTracker {
     /** A second without progress outlasts every failover, so the queue waits for a ledger that has no replica left. */
     private static final int LONG_STALL_RESCANS = 100;
@@ -11,7 +13,9 @@ final class QueueTracker {
 
     final AccountQueue queue;
     int unsettledCount;
-    int closeCount;
+    int updateCount;
+    /** Whether a credit has had to wait for its overflow check since the cursor was set. */
+    private boolean hasStalledCredit;
 
     /** The first entry that may be unsettled, or the queue's sentinel. */
     private Entry cursor;
@@ -45,7 +49,7 @@ final class QueueTracker {
     }
 
     boolean isBlocked() {
-        return unsettledCount > 0 || closeCount > 0;
+        return unsettledCount > 0 || updateCount > 0;
     }
 
     /** Called before the queue's bounds include entry. */
@@ -53,14 +57,16 @@ final class QueueTracker {
         if (chained && firstUnpublished.isSentinel()) {
             firstUnpublished = entry;
         }
-        if (entry.code != Entry.SETTLED || entry.closes) {
+        if (entry.code != Entry.SETTLED || entry.isUpdate) {
             unsettledCount += entry.code != Entry.SETTLED ? 1 : 0;
-            closeCount += entry.closes ? 1 : 0;
+            updateCount += entry.isUpdate ? 1 : 0;
             changedSinceRescan = true;
             if (!hasCursor()) {
                 cursor = entry;
                 cursorBounds.copyFrom(queue);
+                hasStalledCredit = false;
             }
+            hasStalledCredit |= entry.code == Outcome.BALANCE_OVERFLOW;
         }
     }
 
@@ -86,7 +92,7 @@ final class QueueTracker {
             linkCorrection -= entry.delta + appliedAmount;
         }
         unsettledCount -= entry.code != Entry.SETTLED ? 1 : 0;
-        closeCount -= entry.closes ? 1 : 0;
+        updateCount -= entry.isUpdate ? 1 : 0;
         if (!isBlocked()) {
             cursor = queue.sentinel;
         }
@@ -100,7 +106,7 @@ final class QueueTracker {
 
     /** Settles checks from the cursor on. */
     void advanceCursor(DependencyGraph graph) {
-        while (hasCursor() && settleCheck(cursor, cursorBounds, graph) && !cursor.closes) {
+        while (hasCursor() && settleCheck(cursor, cursorBounds, graph) && !cursor.isUpdate) {
             cursor = isBlocked() ? stepOver(cursor, cursorBounds) : queue.sentinel;
         }
     }
@@ -122,7 +128,7 @@ final class QueueTracker {
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
             settleCheck(entry, bounds, graph);
-            entry = entry.closes ? queue.sentinel : stepOver(entry, bounds);
+            entry = entry.isUpdate ? queue.sentinel : stepOver(entry, bounds);
         }
         return visitedCount;
     }
@@ -135,8 +141,16 @@ final class QueueTracker {
         if (!hasCursor() || stalledRescanCount < LONG_STALL_RESCANS || unsettledCount < MIN_STALLED_CHECKS) {
             return false;
         }
+        if (stallsEveryCheck()) {
+            return true;
+        }
         // A debit's minimum plus its amount is the lowest balance that the overdraft limit allows.
         return queue.isWithinWidthOf((double) cursor.getMinimum() + cursor.amount);
+    }
+
+    /** Returns whether credits would wait too, so that no further operation can help the queue. */
+    boolean stallsEveryCheck() {
+        return updateCount > 0 || hasStalledCredit;
     }
 
     void endChain() {

@@ -31,8 +31,12 @@ final class LogPages {
             if (participants[0] != ledger) {
                 continue;
             }
-            int outcome = RecordDecoder.getDecidedOutcome(record);
-            addRecord(record, Outcome.isDuplicate(outcome) ? record.originalPosition : 0, page);
+            if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT) {
+                long position = record.position;
+                int originalOutcome = RecordDecoder.getDecidedOutcome(scanner.readRecord(record.originalPosition));
+                scanner.readRecord(position).outcome = Outcome.resolveRepeat(originalOutcome);
+            }
+            addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
             if (page.getByteCount() >= MAX_PART_BYTES) {
                 return new Reply.Records(record.position, List.of(), page.buildPage());
             }

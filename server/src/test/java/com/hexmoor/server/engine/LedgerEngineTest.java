@@ -7,12 +7,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.storage.AccountTable;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerEngineTest {
+    @Test
+    void repeatsOfAnUndecidedTransferTakeNoMemory() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60)));
+        long byteCount = harness.engine.estimateUndecidedBytes();
+
+        harness.executeSlice(Collections.nCopies(1000, createExchange(3, 60)));
+
+        assertThat(harness.engine.getUndecidedCount()).isEqualTo(1);
+        assertThat(harness.engine.estimateUndecidedBytes()).isEqualTo(byteCount);
+        harness.executeSlice(List.of(), 3);
+        assertThat(harness.engine.getDecidedPosition()).isEqualTo(1003);
+        assertThat(harness.engine.estimateUndecidedBytes()).isZero();
+    }
+
+    @Test
+    void boundaryListenerSeesExactlyTheOperationsThroughItsPosition() {
+        var harness = new EngineHarness(Map.of());
+        var accountCounts = new TreeMap<Long, Long>();
+        harness.engine.addBoundaryListener(
+                4, position -> accountCounts.put(position, harness.engine.getAccountCount()));
+
+        harness.executeSlice(LongStream.rangeClosed(1, 12)
+                .mapToObj(account -> createOpening(account, 0))
+                .toList());
+
+        assertThat(accountCounts).isEqualTo(Map.of(4L, 4L, 8L, 8L, 12L, 12L));
+    }
+
     /** With hashRangeBits=2, the last slice starts a hash range; with 1, it also contains the start of one. */
     @ParameterizedTest
     @CsvSource({"1, 20", "1, 2", "1, 1", "1024, 20", "1024, 1"})

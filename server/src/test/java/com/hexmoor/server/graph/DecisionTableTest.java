@@ -7,8 +7,8 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,8 +66,11 @@ class DecisionTableTest {
         for (int[] expected : new int[][] {{0, 4095, 1, 2, 3}, {4096, 1}, {1, 2, 3, 4, 5, 6}, {7, 8}}) {
             Decision decision = table.createDecision(1);
             decision.setParticipants(expected, expected.length);
-            var actual = new int[8];
-            assertThat(Arrays.copyOf(actual, decision.copyParticipants(actual))).isEqualTo(expected);
+
+            assertThat(IntStream.range(0, decision.getParticipantCount())
+                            .map(decision::getParticipant)
+                            .toArray())
+                    .isEqualTo(expected);
             table.removeDecision(decision);
         }
     }

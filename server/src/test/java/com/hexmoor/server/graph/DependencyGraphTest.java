@@ -250,11 +250,6 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     @Override
     public void onEmpty(AccountQueue emptied) {}
 
-    @Override
-    public void onClosed(AccountQueue closed, long overdraftLimit) {
-        throw new AssertionError("no test closes the account");
-    }
-
     private static int computeSerialOutcome(int failingLeg, BigInteger balanceAfter) {
         if (failingLeg == 0) {
             return Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 0);
@@ -279,7 +274,7 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
 
     private void startAccount(Scheduling scheduling, long balance) {
         var pool = new QueuePool(scheduling, this);
-        graph = new DependencyGraph(List.of(pool), true, this);
+        graph = new DependencyGraph(List.of(pool), this);
         publisher = new ChainPublisher(graph);
         queue = pool.takeQueue(7, balance);
         outcomes.clear();

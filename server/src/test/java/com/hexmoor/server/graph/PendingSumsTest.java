@@ -23,7 +23,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);
-    private final DependencyGraph graph = new DependencyGraph(List.of(pool), true, this);
+    private final DependencyGraph graph = new DependencyGraph(List.of(pool), this);
     private final ChainPublisher publisher = new ChainPublisher(graph);
     private final long[] balances = {100, 100};
     private final int[] tags = new int[2];
@@ -81,7 +81,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     void remoteFailureReleasesAPassedLeg() {
         addPassedTransfer(1, 0, -60);
         Decision decision = graph.findDecision(1);
-        assertThat(decision.location).isEqualTo(1001);
+
         assertThat(List.of(decision.getParticipant(0), decision.getParticipant(1)))
                 .containsExactly(3, 7);
 
@@ -143,11 +143,6 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     }
 
     @Override
-    public void onClosed(AccountQueue queue, long overdraftLimit) {
-        throw new AssertionError("no test closes an account");
-    }
-
-    @Override
     public long getBalance(long account) {
         return balances[(int) account];
     }
@@ -185,12 +180,13 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
 
     private void addPassedTransfer(long position, int account, long amount) {
         int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, Rank.FIRST_LEG, amount);
-        graph.addPassedOperation(position, 1000 + position, 0, SHAPE, 0, PARTICIPANTS);
+        graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS);
         graph.addPassedCheck(Rank.FIRST_LEG, handle, amount);
     }
 
     private void decideTransfer(long position, boolean committed) {
-        assertThat(graph.decidePassedOperation(position, committed)).isEqualTo(1000 + position);
+        assertThat(graph.decidePassedOperation(position, committed))
+                .isNotEqualTo(DependencyGraph.PassedResult.NOT_DECIDED);
         graph.drain();
     }
 

@@ -33,7 +33,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);
-    private final DependencyGraph graph = new DependencyGraph(List.of(pool), false, this);
+    private final DependencyGraph graph = new DependencyGraph(List.of(pool), this);
 
     /** Each account's balance and then its tag, adjacent as in the account table. */
     private final long[] records;
@@ -69,9 +69,6 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         records[2 * (int) queue.getAccount()] = queue.getBalance();
         records[2 * (int) queue.getAccount() + 1] = sums.releaseQueue(queue);
     }
-
-    @Override
-    public void onClosed(AccountQueue queue, long overdraftLimit) {}
 
     @Override
     public long getBalance(long account) {
@@ -151,7 +148,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private void addRemoteReads(long firstPosition, long limitPosition) {
         for (long readPosition = firstPosition; readPosition < limitPosition; readPosition++) {
-            if (graph.decidePassedOperation(readPosition, true) != DependencyGraph.NO_LOCATION) {
+            if (graph.decidePassedOperation(readPosition, true) != DependencyGraph.PassedResult.NOT_DECIDED) {
                 decidedCount++;
                 committedCount++;
                 continue;
@@ -181,7 +178,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         long creditRead = evaluateLeg(payee, amount);
         position++;
         if ((debitRead | creditRead) >= 0) {
-            graph.addPassedOperation(position, position, 0, SHAPE, 0, PARTICIPANTS);
+            graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS);
             addPassedLeg(payer, Rank.FIRST_LEG, -amount);
             addPassedLeg(payee, Rank.FIRST_LEG + 1, amount);
             return;

@@ -57,6 +57,9 @@ public final class Plan extends Padded {
     /** Whether the operation's id was already claimed; the worker that finds this also changes the route. */
     boolean[] isRepeat = {};
 
+    /** Whether the operation's id check completes later; the worker that finds this also changes the route. */
+    boolean[] isPending = {};
+
     // For a repeat: the position of the record that claimed the id, and whether their contents are equal.
     long[] originalPositions = {};
     boolean[] hasSameContent = {};
@@ -64,7 +67,7 @@ public final class Plan extends Padded {
     /** For the REMOTE route. */
     long[] packedParticipants = {};
 
-    private final int ledger;
+    final int ledger;
     private final String ledgerCode;
     private final IdKeys idKeys;
     private Operation decoded = new Operation();
@@ -113,6 +116,15 @@ public final class Plan extends Padded {
 
     boolean isMultiLedger(int operation) {
         return OperationCodec.getParticipantCount(getShape(operation)) > 1;
+    }
+
+    boolean isTransfer(int operation) {
+        return OperationCodec.getLegCount(getShape(operation)) > 0;
+    }
+
+    /** Returns whether the operation's record says that it had no effect. */
+    boolean isKnownRejected(int operation) {
+        return getKnownOutcome(operation) != Outcome.UNDECIDED && getKnownOutcome(operation) != Outcome.COMMITTED;
     }
 
     boolean isExpired(int operation) {
@@ -201,6 +213,7 @@ public final class Plan extends Padded {
         int capacity = idRegions.getRegionCapacity();
         routes = new byte[capacity];
         isRepeat = new boolean[capacity];
+        isPending = new boolean[capacity];
         originalPositions = new long[capacity];
         hasSameContent = new boolean[capacity];
         packedParticipants = new long[capacity];
@@ -255,6 +268,7 @@ public final class Plan extends Padded {
         descriptors[operation] = descriptor;
         routes[operation] = route;
         isRepeat[operation] = false;
+        isPending[operation] = false;
     }
 
     /** Adds the checks from orderIndex on, and returns the next order index. */

@@ -182,7 +182,7 @@ public final class PlanPipeline {
         if (deciding != null && worker == 0) {
             decideRound(deciding);
         } else if (isFirstStep && worker == 0) {
-            decider.storeOutcomes();
+            decider.recorder.storeDeferredOutcomes();
         }
     }
 
@@ -238,7 +238,7 @@ public final class PlanPipeline {
 
     private void decideRound(Round round) {
         for (PlanResults planResults : round.results) {
-            decider.results.addAll(planResults.stream);
+            decider.recorder.results.addAll(planResults.stream);
             planResults.stream.clear();
             planResults.prefetchSum = planResults.plan.loadRemoteOperations();
             decider.decideRemaining(planResults, true);
@@ -295,8 +295,9 @@ public final class PlanPipeline {
             shard.evaluate(checks, check, 0, 0);
         }
         int knownOutcome = plan.getKnownOutcome(operation);
-        if (knownOutcome == Outcome.UNDECIDED) {
-            shard.enqueue(checks, check, plan.getPosition(operation), plan.routes[operation] == Plan.REJECTED);
+        if (knownOutcome == Outcome.UNDECIDED || plan.isPending[operation]) {
+            boolean rejected = plan.routes[operation] == Plan.REJECTED || plan.isKnownRejected(operation);
+            shard.enqueue(checks, check, plan.getPosition(operation), rejected);
         } else if (knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(checks.reads[check])) {
             // A contradiction between the two is reported when the operation is decided.
             shard.apply(checks, check);

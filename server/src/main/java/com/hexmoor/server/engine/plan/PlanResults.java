@@ -52,6 +52,8 @@ final class PlanResults extends Padded {
         }
         long hash = 0;
         int count = 0;
+        long rangeFirst = 0;
+        long rangeLast = 0;
         for (int operation = 0; operation < plan.operationCount; operation++) {
             long position = plan.getPosition(operation);
             byte route = plan.routes[operation];
@@ -60,13 +62,24 @@ final class PlanResults extends Padded {
                     history.setOutcome(plan.getHistorySlot(operation), Outcome.COMMITTED);
                 }
                 hash += OutcomeHash.hashOutcome(position, Outcome.COMMITTED);
-                out.addOutcome(position, Outcome.COMMITTED, 0, 0);
+                if (plan.isMultiLedger(operation)) {
+                    out.addOutcome(position, Outcome.COMMITTED, 0, 0);
+                } else {
+                    rangeFirst = rangeFirst == 0 ? position : rangeFirst;
+                    rangeLast = position;
+                }
             } else {
                 remainingOperations[count++] = operation;
                 if (route == Plan.REMOTE) {
                     out.addPassed(position, plan.getIdRank(operation), findTightestRead(plan, operation));
+                } else if (rangeFirst != 0 && !plan.isMultiLedger(operation)) {
+                    out.addCommittedRange(plan.ledger, rangeFirst, rangeLast);
+                    rangeFirst = 0;
                 }
             }
+        }
+        if (rangeFirst != 0) {
+            out.addCommittedRange(plan.ledger, rangeFirst, rangeLast);
         }
         committedHash = hash;
         remainingCount = count;

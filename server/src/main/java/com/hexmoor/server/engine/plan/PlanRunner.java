@@ -58,7 +58,7 @@ public final class PlanRunner {
                 runOperation(plan, operation);
             }
         }
-        planResults.recordProven(decider.results);
+        planResults.recordProven(decider.recorder.results);
         decider.decideRemaining(planResults, false);
         decider.linkChecks();
         decider.graph.drain();
@@ -89,16 +89,15 @@ public final class PlanRunner {
         }
     }
 
-    /** An open moves slots, and the history stores the terms that an update replaces. */
+    /** An open moves slots. It need not wait for its id check if the table lacks the account. */
     private void prepareAmidAdministration(Plan plan, int operation) {
         PlanChecks checks = plan.checks;
         for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
             int check = checks.order[index];
             AccountShard shard = getShard(checks, check);
-            long slot = checks.getKind(check) == PlanChecks.OPEN ? -1 : shard.table.find(checks.accounts[check]);
-            checks.slots[check] = slot;
-            if (checks.getKind(check) == PlanChecks.UPDATE && slot >= 0 && !input.inHistory) {
-                history.setPreviousTermsAt(plan.getPosition(operation), shard.getPackedTerms(slot));
+            checks.slots[check] = shard.table.find(checks.accounts[check]);
+            if (plan.isOpen(operation) && checks.slots[check] < 0) {
+                plan.isPending[operation] = false;
             }
         }
     }
@@ -107,6 +106,9 @@ public final class PlanRunner {
         PlanChecks checks = plan.checks;
         for (int index = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); index < limit; index++) {
             int check = checks.order[index];
+            if (checks.getKind(check) == PlanChecks.UPDATE) {
+                decider.recorder.onUpdateCommitted(plan.getPosition(operation), checks.accounts[check]);
+            }
             getShard(checks, check).apply(checks, check);
         }
     }
@@ -118,7 +120,8 @@ public final class PlanRunner {
             applyOperation(plan, operation);
         } else if (outcome == Outcome.UNDECIDED) {
             PlanChecks checks = plan.checks;
-            boolean rejected = Decider.isRejected(plan, operation);
+            // An open that waits has found its account.
+            boolean rejected = plan.isOpen(operation) || Decider.isRejected(plan, operation);
             for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
                 int check = checks.order[index];
                 getShard(checks, check).enqueue(checks, check, plan.getPosition(operation), rejected);

@@ -2,52 +2,33 @@ package com.hexmoor.server.engine.state;
 
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.wire.ReplicaReport;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The exact hash of a ledger's accounts at the start of a range of positions, which replicas can compare while
- * operations are undecided. It is the tables' hash, with each queued account's term replaced once its queue has been
- * decided up to that point.
+ * The exact hash of a ledger's accounts at one position, although operations before it may be undecided. It is the
+ * tables' hash, with each queued account's term replaced once its queue has been decided up to that position.
  */
 public final class AccountHash implements BalanceObserver {
-    private final Accounts accounts;
-    private final int rangeShift;
-    private long position;
+    private final LongConsumer onCaptured;
     private long sum;
     private int waitingCount;
-    private ReplicaReport.@Nullable Hash completed;
 
-    public AccountHash(Accounts accounts, int rangeShift) {
-        this.accounts = accounts;
-        this.rangeShift = rangeShift;
+    private AccountHash(long tableHash, int waitingCount, LongConsumer onCaptured) {
+        sum = tableHash;
+        this.waitingCount = waitingCount;
+        this.onCaptured = onCaptured;
     }
 
-    /** Returns the first position of the range after the one that holds executedPosition. */
-    public long getNextRangeStart(long executedPosition) {
-        return ((executedPosition >>> rangeShift) + 1) << rangeShift;
-    }
-
-    /** Returns the newest complete hash, or null. */
-    public ReplicaReport.@Nullable Hash getCompleted() {
-        return completed;
-    }
-
-    /** Call just before the first operation of a range. Skips the range if the previous capture is incomplete. */
-    public void startCapture(long operationPosition) {
-        if (waitingCount > 0) {
-            return;
-        }
-        position = operationPosition >>> rangeShift << rangeShift;
-        sum = accounts.getHash();
+    /** Passes the hash after the last executed operation to onCaptured, now or in a later drain of the graph. */
+    public static void capture(Accounts accounts, LongConsumer onCaptured) {
         LongArrayList queuedAccounts = accounts.listQueuedAccounts();
-        waitingCount = queuedAccounts.size();
-        completeIfDecided();
+        var hash = new AccountHash(accounts.getHash(), queuedAccounts.size(), onCaptured);
+        hash.completeIfDecided();
         queuedAccounts.forEachOrderedLong(account -> {
             AccountShard shard = accounts.getShard(account);
-            sum -= shard.table.getHash(shard.table.find(account));
-            shard.observe(account, this, 0);
+            hash.sum -= shard.table.getHash(shard.table.find(account));
+            shard.observe(account, hash, 0);
         });
     }
 
@@ -60,7 +41,7 @@ public final class AccountHash implements BalanceObserver {
 
     private void completeIfDecided() {
         if (waitingCount == 0) {
-            completed = new ReplicaReport.Hash(position, ReplicaReport.Scope.ACCOUNTS, sum);
+            onCaptured.accept(sum);
         }
     }
 }

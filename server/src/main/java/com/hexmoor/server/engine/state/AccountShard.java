@@ -2,33 +2,34 @@ package com.hexmoor.server.engine.state;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.engine.rules.AccountTerms;
+import com.hexmoor.server.engine.rules.BalanceCheck;
 import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.graph.TermsStore;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 
 /**
- * The accounts that one worker owns, and the rules for checking and changing them.
+ * The accounts that one worker owns. It evaluates checks on them, and applies the effects.
  *
- * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as of the last
- * executed operation and assuming that no undecided close commits.
+ * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as
+ * {@link TermsStore} describes.
  */
-public final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.Store {
+public final class AccountShard extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
     public final AccountTable table;
     public final QueuePool queues;
     final PendingSums sums;
     public final PlanVolumes volumes = new PlanVolumes();
 
-    // The interval that a check's balance must lie in, and the code otherwise; see loadInterval.
-    private long minimum;
-    private long maximum;
-    private int code;
+    private final BalanceCheck rule = new BalanceCheck();
 
     /** Keeps the prefetching loads from being optimized away. */
     public long prefetchSum;
@@ -40,6 +41,7 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
     public AccountShard(Scheduling scheduling, int shardCount) {
         table = new AccountTable(shardCount);
         queues = new QueuePool(scheduling, this);
+        queues.setTermsStore(this);
         sums = new PendingSums(queues, this);
     }
 
@@ -65,8 +67,8 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
         int kind = checks.getKind(check);
         long read;
         if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
-            loadLegInterval(slot, checks.amounts[check]);
-            read = sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+            rule.setForLegOnOpenAccount(table.getOverdraftLimit(slot), checks.amounts[check]);
+            read = evaluateRule(slot, debits, credits);
         } else {
             read = evaluateUncommon(checks, check, debits, credits);
         }
@@ -123,14 +125,17 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
             appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
         } else if (rejected || LegRead.isFailure(checks.reads[check])) {
             checks.handles[check] = PlanChecks.NO_HANDLE;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, Entry.SETTLED);
         } else {
             addPassedCheck(checks, check, position);
         }
     }
 
-    /** Returns the limit and frozen flag of an account, as the history stores them for an update. */
-    public long getPackedTerms(long slot) {
-        return table.getOverdraftLimit(slot) | (table.getState(slot) == Operation.STATE_FROZEN ? Long.MIN_VALUE : 0);
+    /** Returns the terms of an existing account, before its undecided updates. */
+    public AccountTerms getTerms(long account) {
+        long slot = table.find(account);
+        return new AccountTerms(table.getOverdraftLimit(slot), table.getState(slot));
     }
 
     /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
@@ -186,8 +191,31 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
     }
 
     @Override
-    public void onClosed(AccountQueue queue, long overdraftLimit) {
-        table.setTerms(table.find(queue.getAccount()), overdraftLimit, Operation.STATE_CLOSED);
+    public long getOverdraftLimit(long account) {
+        return getTerms(account).overdraftLimit();
+    }
+
+    @Override
+    public int getState(long account) {
+        return getTerms(account).state();
+    }
+
+    @Override
+    public void applyUpdate(long account, long overdraftLimit, int state) {
+        AccountTerms terms = getTerms(account).applyUpdate(overdraftLimit, state);
+        table.setTerms(table.find(account), terms.overdraftLimit(), terms.state());
+    }
+
+    @Override
+    public void bindLeg(long account, long amount, Entry entry) {
+        rule.setForLeg(getOverdraftLimit(account), getState(account), amount);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    @Override
+    public void bindUpdate(long account, int newState, Entry entry) {
+        rule.setForUpdate(getState(account), newState);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
     }
 
     private long evaluateUncommon(PlanChecks checks, int check, long debits, long credits) {
@@ -200,23 +228,37 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
         if (slot < 0) {
             return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
         }
-        loadInterval(checks, check);
-        return sums.evaluate(table.getTag(slot), table.getBalance(slot), debits, credits, minimum, maximum, code);
+        loadRule(checks, check);
+        return evaluateRule(slot, debits, credits);
+    }
+
+    private long evaluateRule(long slot, long debits, long credits) {
+        return sums.evaluate(
+                table.getTag(slot), table.getBalance(slot), debits, credits, rule.minimum, rule.maximum, rule.code);
     }
 
     private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
         AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
-        loadInterval(checks, check);
-        boolean updates = checks.getKind(check) == PlanChecks.UPDATE;
-        if (updates && checks.getState(check) == Operation.STATE_CLOSED) {
-            checks.handles[check] = queue.appendClose(position, code, minimum, maximum, getNewLimit(checks, check));
-            return;
+        loadRule(checks, check);
+        int rank = checks.getRank(check);
+        if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
+        } else if (checks.getKind(check) == PlanChecks.LEG && queue.hasUndecidedUpdate()) {
+            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.amounts[check]);
+        } else {
+            checks.handles[check] = queue.append(position, amount, rank, rule.code, rule.minimum, rule.maximum);
         }
-        checks.handles[check] = queue.append(position, amount, checks.getRank(check), code, minimum, maximum);
-        if (updates && code != Outcome.ACCOUNT_CLOSED) {
-            // Only an undecided close can still reject this update, and that close would restore the limit.
-            applyAdministration(checks, check);
-        }
+    }
+
+    private void appendUpdate(PlanChecks checks, int check, long position, int code) {
+        checks.handles[check] = getOrCreateQueue(checks.accounts[check], checks.slots[check])
+                .appendUpdate(
+                        position,
+                        code,
+                        rule.minimum,
+                        rule.maximum,
+                        checks.getOverdraftLimit(check),
+                        checks.getState(check));
     }
 
     private void applyAdministration(PlanChecks checks, int check) {
@@ -226,10 +268,7 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
             issuedUpper += balance >> 32;
             issuedLower += balance & 0xFFFF_FFFFL;
         } else if (checks.getKind(check) == PlanChecks.UPDATE) {
-            long slot = checks.slots[check];
-            int state = checks.getState(check);
-            table.setTerms(
-                    slot, getNewLimit(checks, check), state == Operation.UNCHANGED ? table.getState(slot) : state);
+            applyUpdate(checks.accounts[check], checks.getOverdraftLimit(check), checks.getState(check));
         }
     }
 
@@ -246,40 +285,15 @@ public final class AccountShard extends Padded implements QueuePool.Owner, Pendi
         return sums.getOrCreateQueue(getOrCreateTag(account, slot), table.getBalance(slot));
     }
 
-    private long getNewLimit(PlanChecks checks, int update) {
-        long limit = checks.getOverdraftLimit(update);
-        return limit == Operation.UNCHANGED ? table.getOverdraftLimit(checks.slots[update]) : limit;
-    }
-
-    /** States a check of an existing account as an interval for the balance; (1, 0) is the empty interval. */
-    private void loadInterval(PlanChecks checks, int check) {
-        int state = table.getState(checks.slots[check]);
-        if (checks.getKind(check) == PlanChecks.CONDITION) {
-            setInterval(checks.getMinimum(check), checks.getMaximum(check), Outcome.CONDITION_FAILED);
-        } else if (state == Operation.STATE_CLOSED) {
-            setInterval(1, 0, Outcome.ACCOUNT_CLOSED);
-        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
-            boolean closes = checks.getState(check) == Operation.STATE_CLOSED;
-            setInterval(closes ? 0 : Long.MIN_VALUE, closes ? 0 : Long.MAX_VALUE, Outcome.BALANCE_NOT_ZERO);
-        } else if (state == Operation.STATE_FROZEN && checks.amounts[check] < 0) {
-            setInterval(1, 0, Outcome.ACCOUNT_FROZEN);
-        } else {
-            loadLegInterval(checks.slots[check], checks.amounts[check]);
+    /** Sets rule to a check of an existing account. */
+    private void loadRule(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        switch (checks.getKind(check)) {
+            case PlanChecks.LEG ->
+                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.amounts[check]);
+            case PlanChecks.CONDITION -> rule.setForCondition(checks.getMinimum(check), checks.getMaximum(check));
+            case PlanChecks.UPDATE -> rule.setForUpdate(table.getState(slot), checks.getState(check));
+            default -> throw new IllegalStateException("check kind=" + checks.getKind(check) + " reads no account");
         }
-    }
-
-    /** Selects by a mask, because a shard's debits and credits alternate at random. */
-    private void loadLegInterval(long slot, long amount) {
-        long debitMask = amount >> 63;
-        setInterval(
-                ((-table.getOverdraftLimit(slot) - amount) & debitMask) | (Long.MIN_VALUE & ~debitMask),
-                Long.MAX_VALUE - (amount & ~debitMask),
-                (Outcome.INSUFFICIENT_FUNDS & (int) debitMask) | (Outcome.BALANCE_OVERFLOW & ~(int) debitMask));
-    }
-
-    private void setInterval(long newMinimum, long newMaximum, int newCode) {
-        minimum = newMinimum;
-        maximum = newMaximum;
-        code = newCode;
     }
 }

@@ -46,6 +46,14 @@ public final class Accounts {
         return Arrays.stream(shards).mapToLong(shard -> shard.table.getHash()).sum();
     }
 
+    public long getCount() {
+        long count = 0;
+        for (AccountShard shard : shards) {
+            count += shard.table.getAccountCount();
+        }
+        return count;
+    }
+
     public BigInteger getIssued() {
         return Arrays.stream(shards).map(AccountShard::getIssuedSinceStart).reduce(restoredIssued, BigInteger::add);
     }

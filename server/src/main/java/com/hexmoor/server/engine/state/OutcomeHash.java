@@ -2,6 +2,7 @@ package com.hexmoor.server.engine.state;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.TreeMap;
@@ -22,7 +23,7 @@ public final class OutcomeHash {
     }
 
     public static long hashOutcome(long position, int outcome) {
-        return IdKeys.mix(position << 14 ^ outcome);
+        return IdKeys.mix(position << Outcome.TOTAL_BITS ^ outcome);
     }
 
     /** Adds the sum of the hashes of outcomes that are all in the range of position. */

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's received input that it has not yet executed, in order and without gaps, whatever its source. */
@@ -24,6 +25,7 @@ public final class Inbox {
     /** Keeps a long run of empty items from growing without bound. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
 
+    private static final int MAX_SHARED_ITEMS = 8;
     /** A reply is executed in pieces of about this size, so that it does not hold up the node's other replicas. */
     private static final int HISTORY_ITEM_BYTES = 256 << 10;
 
@@ -58,7 +60,7 @@ public final class Inbox {
             return false;
         }
         cursor = end;
-        add(new SliceItem(sliceItems, end, live, sliceItems.getRemaining()));
+        add(new SliceItem(detachIfBacklogged(sliceItems), end, live, sliceItems.getRemaining()));
         return true;
     }
 
@@ -89,7 +91,7 @@ public final class Inbox {
 
     /** Queues results behind the slices that they may refer to. */
     public void addResults(ByteReader results) {
-        add(new ResultsItem(results, results.getRemaining()));
+        add(new ResultsItem(detachIfBacklogged(results), results.getRemaining()));
     }
 
     public void add(Item item) {
@@ -125,5 +127,16 @@ public final class Inbox {
             }
         }
         return null;
+    }
+
+    /** A section that waits would retain its whole message, with every other ledger's sections, beyond byteCount. */
+    private ByteReader detachIfBacklogged(ByteReader section) {
+        int length = section.getRemaining();
+        if (scannedItems.size() + newerItems.size() < MAX_SHARED_ITEMS
+                || length >= section.getArray().length * 3L / 4) {
+            return section;
+        }
+        return new ByteReader(
+                Arrays.copyOfRange(section.getArray(), section.getOffset(), section.getOffset() + length));
     }
 }

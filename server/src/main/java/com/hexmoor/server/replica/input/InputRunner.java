@@ -17,6 +17,9 @@ public final class InputRunner {
     /** The input to execute before publishing and returning to the event loop. */
     private static final int TURN_BYTES = 256 << 10;
 
+    /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
+    private static final int MAX_STALLED_CHECKS = 125_000;
+
     private final LedgerEngine engine;
     private final Inbox inbox;
     private final History history;
@@ -25,14 +28,14 @@ public final class InputRunner {
     private final long repairDelayNanos;
     private final int maxUndecidedCount;
     private final int maxUnsettledPerAccount;
-    private final long maxUnwrittenBytes;
+    private final HeapBudget.Share memory;
     private boolean isReplayingOwnHistory = true;
 
     /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
     private @Nullable Version1History migratedHistory;
 
     /**
-     * @param memoryBytes the replica's share of the heap
+     *
      * @param repairDelayNanos how long an operation from a relay's feed may wait for that relay
      */
     public InputRunner(
@@ -43,7 +46,7 @@ public final class InputRunner {
             History history,
             IdIndex idIndex,
             @Nullable Version1History migratedHistory,
-            long memoryBytes,
+            HeapBudget.Share memory,
             long repairDelayNanos) {
         this.engine = engine;
         this.inbox = inbox;
@@ -51,10 +54,35 @@ public final class InputRunner {
         this.idIndex = idIndex;
         this.migratedHistory = migratedHistory;
         this.repairDelayNanos = repairDelayNanos;
-        maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 250_000);
+        maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
-        maxUnwrittenBytes = Math.clamp(memoryBytes / 8, 16 << 20, 256 << 20);
+        this.memory = memory;
+        memory.setAccountCount(engine.getAccountCount());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
+    }
+
+    /** Gives the replica a budget of its own. */
+    @SuppressWarnings("unused")
+    public InputRunner(
+            NodeRuntime runtime,
+            int ledger,
+            LedgerEngine engine,
+            Inbox inbox,
+            History history,
+            IdIndex idIndex,
+            @Nullable Version1History migratedHistory,
+            long memoryBytes,
+            long repairDelayNanos) {
+        this(
+                runtime,
+                ledger,
+                engine,
+                inbox,
+                history,
+                idIndex,
+                migratedHistory,
+                new HeapBudget(runtime).getShare(ledger),
+                repairDelayNanos);
     }
 
     /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
@@ -77,12 +105,17 @@ public final class InputRunner {
     public ReplicaReport createReport(boolean available) {
         var saturatedAccounts = new ArrayList<Long>();
         int stalledCheckCount = engine.findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
+        boolean saturated = memory.checkSaturated(stalledCheckCount)
+                || stalledCheckCount >= Math.min(MAX_STALLED_CHECKS, maxUndecidedCount / 2);
+        memory.setAccountCount(engine.getAccountCount());
         return new ReplicaReport(
                 engine.getCursor().position(),
                 available,
-                stalledCheckCount >= maxUndecidedCount / 2,
+                saturated,
                 saturatedAccounts,
-                engine.collectHashes());
+                engine.collectHashes(),
+                0,
+                memory.getFreeAccountCount());
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {
@@ -94,7 +127,10 @@ public final class InputRunner {
                 continue;
             }
             // The cap on undecided operations cannot deadlock: every participant has executed the oldest one.
-            if (diskFull || idIndex.isBacklogged() || history.getUnwrittenBytes() > maxUnwrittenBytes || isAboveCap()) {
+            if (diskFull
+                    || idIndex.isBacklogged()
+                    || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
+                    || isAboveCap()) {
                 return nowNanos + BLOCKED_INTERVAL_NANOS;
             }
             if (executedBytes >= TURN_BYTES) {
@@ -106,7 +142,7 @@ public final class InputRunner {
     }
 
     private boolean isAboveCap() {
-        return engine.getUndecidedCount() > maxUndecidedCount;
+        return memory.checkGraphFull(engine.estimateUndecidedBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
     }
 
     private int replayHistory() {

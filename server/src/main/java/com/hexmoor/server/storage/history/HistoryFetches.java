@@ -37,7 +37,11 @@ final class HistoryFetches {
                 timeMillis = found.timeMillis;
                 stream.addBatchTime(timeMillis);
             }
-            stream.addOutcome(found.position, found.outcome, found.originalPosition, found.originalTimeMillis);
+            if (found.outcome == Outcome.REPEAT) {
+                stream.addRepeat(found.position, found.originalPosition, found.originalTimeMillis);
+            } else {
+                stream.addOutcome(found.position, found.outcome, found.originalPosition, found.originalTimeMillis);
+            }
         }
     }
 
@@ -57,6 +61,20 @@ final class HistoryFetches {
                         record.originalTimeMillis));
             }
         }
+        found.replaceAll(item -> item.outcome == Outcome.REPEAT ? resolveRepeat(scanner, item) : item);
         return found;
+    }
+
+    /** Returns repeat unchanged while its original is undecided. */
+    private static FoundOutcome resolveRepeat(HistoryScanner scanner, FoundOutcome repeat) {
+        int originalOutcome = scanner.readRecord(repeat.originalPosition).outcome;
+        return originalOutcome == Outcome.UNDECIDED
+                ? repeat
+                : new FoundOutcome(
+                        repeat.position,
+                        repeat.timeMillis,
+                        Outcome.resolveRepeat(originalOutcome),
+                        repeat.originalPosition,
+                        repeat.originalTimeMillis);
     }
 }

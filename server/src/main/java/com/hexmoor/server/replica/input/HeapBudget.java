@@ -1,0 +1,129 @@
+package com.hexmoor.server.replica.input;
+
+import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Divides a ledger node's heap among its replicas' inboxes, unwritten histories, undecided operations and accounts. A
+ * sequenced operation is executed again after every restart, so what does not fit must wait or be refused beforehand.
+ */
+public final class HeapBudget {
+    /** Connections, messages in transit and each replica's fixed structures. */
+    private static final long BASE_BYTES = 32 << 20;
+
+    private static final long MIN_USABLE_BYTES = 1 << 20;
+    private static final long MIN_GRAPH_BYTES = 8 << 20;
+
+    // Percentages of the rest. The remaining 12 are for the young generation and the histories' recent records.
+    private static final int INBOX_PERCENT = 4;
+    private static final int UNWRITTEN_PERCENT = 3;
+    private static final int GRAPH_PERCENT = 8;
+    private static final int IDS_AND_ACCOUNTS_PERCENT = 73;
+    private static final int MIN_ACCOUNT_PERCENT = 5;
+
+    /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
+    private static final int ACCOUNT_BYTES = 51;
+    /** A stalled check with its operation and that operation's other leg. */
+    private static final int STALLED_CHECK_BYTES = 640;
+
+    private final NodeRuntime runtime;
+    private final long usableBytes;
+    private final int idPercent;
+    private final long maxGraphBytes;
+    private final Int2ObjectHashMap<Share> shares = new Int2ObjectHashMap<>();
+
+    public HeapBudget(NodeRuntime runtime) {
+        this.runtime = runtime;
+        usableBytes = Math.max(
+                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(BASE_BYTES, runtime.getMemoryBytes() / 3));
+        idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
+        maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
+    }
+
+    /** Returns the share of a ledger that this node hosts. A rebuilt replica gets its predecessor's. */
+    public Share getShare(int ledger) {
+        return shares.computeIfAbsent(ledger, (int key) -> new Share(estimateFraction(key)));
+    }
+
+    /** Splits the heap half by the ledgers' expected loads and half evenly, in case that expectation is wrong. */
+    private double estimateFraction(int ledger) {
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        double loadFraction = LedgerPlacement.estimateShare(List.of(ledger), ledgerCount)
+                / LedgerPlacement.estimateShare(hosted, ledgerCount);
+        return (loadFraction + 1.0 / hosted.size()) / 2;
+    }
+
+    private long getNodeBytes(int percent) {
+        return usableBytes * percent / 100;
+    }
+
+    private long sumShares(ToLongFunction<Share> getValue) {
+        long sum = 0;
+        for (int ledger : runtime.getSelf().ledgers()) {
+            sum += getValue.applyAsLong(getShare(ledger));
+        }
+        return sum;
+    }
+
+    /** One replica's part. Its graph and its accounts may also use what the node's other replicas leave. */
+    public final class Share {
+        private final double fraction;
+        private long graphBytes;
+        private long stalledBytes;
+        private long accountCount;
+
+        private Share(double fraction) {
+            this.fraction = fraction;
+        }
+
+        public long getTotalBytes() {
+            return (long) (runtime.getMemoryBytes() * fraction);
+        }
+
+        public long getIdBytes() {
+            return Math.min(getOwnBytes(idPercent), getTotalBytes() * idPercent / 100);
+        }
+
+        public long getMaxInboxBytes() {
+            return runtime.getCluster()
+                    .settings()
+                    .getLong("max_inbox_bytes", Math.clamp(getOwnBytes(INBOX_PERCENT), 128 << 10, 32 << 20));
+        }
+
+        long getMaxUnwrittenBytes() {
+            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
+        }
+
+        /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */
+        boolean checkGraphFull(long newGraphBytes) {
+            graphBytes = newGraphBytes;
+            return graphBytes > maxGraphBytes * fraction && sumShares(share -> share.graphBytes) > maxGraphBytes;
+        }
+
+        /** Records the replica's stalled checks, and returns whether they take half of what its graph may. */
+        boolean checkSaturated(int stalledCheckCount) {
+            stalledBytes = (long) stalledCheckCount * STALLED_CHECK_BYTES;
+            return 2 * stalledBytes > maxGraphBytes * fraction
+                    && 2 * sumShares(share -> share.stalledBytes) > maxGraphBytes;
+        }
+
+        void setAccountCount(long newAccountCount) {
+            accountCount = newAccountCount;
+        }
+
+        /** Returns how many more accounts fit on the node, in all of its ledgers together. */
+        long getFreeAccountCount() {
+            long capacity =
+                    getNodeBytes(Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent)) / ACCOUNT_BYTES;
+            return Math.max(0, capacity - sumShares(share -> share.accountCount));
+        }
+
+        private long getOwnBytes(int percent) {
+            return (long) (getNodeBytes(percent) * fraction);
+        }
+    }
+}
