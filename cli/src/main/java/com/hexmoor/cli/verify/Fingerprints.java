@@ -21,13 +21,13 @@ public final class Fingerprints {
 
     /** Returns the fingerprint of every value that makes two operations the same or different. */
     public static long hashContent(Operation operation) {
-        long hash = appendValue(appendValue(mixBits(operation.type), operation.idHigh), operation.idLow);
+        long hash = appendValue(appendValue(mixBits(operation.type.getTag()), operation.idHigh), operation.idLow);
         if (operation.type == Operation.TRANSFER) {
             return hashTransfer(hash, operation);
         }
         if (operation.type == Operation.OPEN_ACCOUNT) {
             // An open has no id, so whatever the id fields hold is ignored.
-            hash = appendValue(mixBits(operation.type), operation.openingBalance);
+            hash = appendValue(mixBits(operation.type.getTag()), operation.openingBalance);
         }
         hash = appendValue(appendValue(hash, operation.ledger), operation.account);
         return appendValue(appendValue(hash, operation.overdraftLimit), operation.state);

@@ -32,10 +32,9 @@ public final class SerialExecutor {
         advanceTo(position, timeMillis);
         operation.collectParticipants();
         return switch (operation.type) {
-            case Operation.CREATE_LEDGER -> Outcome.COMMITTED;
-            case Operation.OPEN_ACCOUNT -> openAccount(operation);
-            case Operation.TRANSFER, Operation.UPDATE_ACCOUNT -> executeWithId(operation, principal);
-            default -> throw new IllegalArgumentException("unknown operation type=" + operation.type);
+            case CREATE_LEDGER -> Outcome.COMMITTED;
+            case OPEN_ACCOUNT -> openAccount(operation);
+            case TRANSFER, UPDATE_ACCOUNT -> executeWithId(operation, principal);
         };
     }
 

@@ -5,10 +5,10 @@ package com.hexmoor.protocol.codec;
  * by their index in the cluster's ledger list.
  */
 public final class Operation {
-    public static final int TRANSFER = 1;
-    public static final int OPEN_ACCOUNT = 2;
-    public static final int UPDATE_ACCOUNT = 3;
-    public static final int CREATE_LEDGER = 4;
+    public static final OperationKind TRANSFER = OperationKind.TRANSFER;
+    public static final OperationKind OPEN_ACCOUNT = OperationKind.OPEN_ACCOUNT;
+    public static final OperationKind UPDATE_ACCOUNT = OperationKind.UPDATE_ACCOUNT;
+    public static final OperationKind CREATE_LEDGER = OperationKind.CREATE_LEDGER;
 
     public static final int STATE_OPEN = 0;
     public static final int STATE_FROZEN = 1;
@@ -26,7 +26,7 @@ public final class Operation {
     public static final int MAX_PARTICIPANTS = MAX_LEG_LEDGERS + MAX_CONDITIONS;
     public static final int MAX_REFERENCE_BYTES = 140;
 
-    public int type;
+    public OperationKind type = TRANSFER;
 
     /** The distinct ledgers named, in order of first appearance. Decoding and encoding both set them. */
     public int participantCount;
@@ -66,7 +66,10 @@ public final class Operation {
 
     /** Starts a transfer with no legs, conditions, reference or expiry. */
     public Operation resetTransfer(long newIdHigh, long newIdLow) {
-        type = TRANSFER;
+        // A store of a reference marks the collector's card table, whose lines threads share.
+        if (type != TRANSFER) {
+            type = TRANSFER;
+        }
         idHigh = newIdHigh;
         idLow = newIdLow;
         legCount = 0;

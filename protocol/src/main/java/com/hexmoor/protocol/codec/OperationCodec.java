@@ -17,6 +17,7 @@ public final class OperationCodec {
     /** An upper bound on the encoded size of any operation. */
     public static final int MAX_ENCODED_BYTES = 2560;
 
+    private static final int TAG_TRANSFER = OperationKind.TRANSFER.getTag();
     private static final int TAG_PAIR = 5;
     private static final int CONDITION_COUNT_MASK = 0x1F;
     private static final int HAS_EXPIRY = 0x20;
@@ -27,32 +28,29 @@ public final class OperationCodec {
 
     public static void encode(Operation operation, ByteWriter out) {
         operation.collectParticipants();
-        if (operation.type == Operation.TRANSFER) {
-            encodeTransfer(operation, out);
-            return;
-        }
-        out.writeByte(operation.type).writeVarint(operation.ledger);
         switch (operation.type) {
-            case Operation.OPEN_ACCOUNT ->
-                out.writeVarint(operation.account)
+            case TRANSFER -> encodeTransfer(operation, out);
+            case OPEN_ACCOUNT ->
+                writeHeader(operation, out)
+                        .writeVarint(operation.account)
                         .writeSignedVarint(operation.openingBalance)
                         .writeVarint(operation.overdraftLimit)
                         .writeByte(operation.state);
-            case Operation.UPDATE_ACCOUNT ->
-                out.writeLong(operation.idHigh)
+            case UPDATE_ACCOUNT ->
+                writeHeader(operation, out)
+                        .writeLong(operation.idHigh)
                         .writeLong(operation.idLow)
                         .writeVarint(operation.account)
                         .writeSignedVarint(operation.overdraftLimit)
                         .writeSignedVarint(operation.state);
-            case Operation.CREATE_LEDGER -> writeText(operation, out);
-            default -> throw new IllegalArgumentException("unknown operation type=" + operation.type);
+            case CREATE_LEDGER -> writeText(operation, writeHeader(operation, out));
         }
     }
 
     /** Decodes the structure only; the values of a client's operation still need validation. */
     public static void decode(ByteReader in, Operation operation) {
         int tag = in.readByte();
-        if (tag == Operation.TRANSFER) {
+        if (tag == TAG_TRANSFER) {
             decodeTransfer(in, operation);
             return;
         }
@@ -72,7 +70,7 @@ public final class OperationCodec {
 
     /** Reads only the participating ledgers of the operation at in's offset, and returns their count. */
     public static int decodeParticipants(ByteReader in, int[] participants) {
-        int count = in.readByte() == Operation.TRANSFER ? checkCount(in.readByte(), participants.length) : 1;
+        int count = in.readByte() == TAG_TRANSFER ? checkCount(in.readByte(), participants.length) : 1;
         for (int index = 0; index < count; index++) {
             participants[index] = in.readVarintAsInt();
         }
@@ -98,24 +96,24 @@ public final class OperationCodec {
 
     private static void decodeAdministration(int tag, int ledger, ByteReader in, Operation operation) {
         operation.resetTransfer(0, 0);
-        operation.type = tag;
+        operation.type = OperationKind.decode(tag);
         operation.ledger = ledger;
-        switch (tag) {
-            case Operation.OPEN_ACCOUNT -> {
+        switch (operation.type) {
+            case OPEN_ACCOUNT -> {
                 operation.account = in.readVarint();
                 operation.openingBalance = in.readSignedVarint();
                 operation.overdraftLimit = in.readVarint();
                 operation.state = in.readByte();
             }
-            case Operation.UPDATE_ACCOUNT -> {
+            case UPDATE_ACCOUNT -> {
                 operation.idHigh = in.readLong();
                 operation.idLow = in.readLong();
                 operation.account = in.readVarint();
                 operation.overdraftLimit = in.readSignedVarint();
                 operation.state = (int) in.readSignedVarint();
             }
-            case Operation.CREATE_LEDGER -> readText(in, operation);
-            default -> throw new MalformedDataException("unknown operation tag=" + tag);
+            case CREATE_LEDGER -> readText(in, operation);
+            case TRANSFER -> throw new IllegalArgumentException("tag=" + tag + " is a transfer's");
         }
     }
 
@@ -131,7 +129,7 @@ public final class OperationCodec {
             out.writeSignedVarint(amounts[0]);
             return;
         }
-        out.writeByte(Operation.TRANSFER).writeByte(operation.participantCount);
+        out.writeByte(TAG_TRANSFER).writeByte(operation.participantCount);
         for (int index = 0; index < operation.participantCount; index++) {
             out.writeVarint(operation.participants[index]);
         }
@@ -187,6 +185,10 @@ public final class OperationCodec {
         if ((flags & HAS_REFERENCE) != 0) {
             readText(in, operation);
         }
+    }
+
+    private static ByteWriter writeHeader(Operation operation, ByteWriter out) {
+        return out.writeByte(operation.type.getTag()).writeVarint(operation.ledger);
     }
 
     private static void writeText(Operation operation, ByteWriter out) {

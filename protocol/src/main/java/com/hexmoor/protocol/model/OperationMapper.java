@@ -38,23 +38,22 @@ public final class OperationMapper {
 
     public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
         return switch (source.type) {
-            case Operation.TRANSFER -> createTransfer(source, ledgers);
-            case Operation.OPEN_ACCOUNT ->
+            case TRANSFER -> createTransfer(source, ledgers);
+            case OPEN_ACCOUNT ->
                 new AccountOpening(
                         ledgers.getCode(source.ledger),
                         source.account,
                         source.openingBalance,
                         source.overdraftLimit,
                         AccountState.fromNumber(source.state));
-            case Operation.UPDATE_ACCOUNT ->
+            case UPDATE_ACCOUNT ->
                 new AccountUpdate(
                         new TransferId(source.idHigh, source.idLow),
                         ledgers.getCode(source.ledger),
                         source.account,
                         source.overdraftLimit == Operation.UNCHANGED ? null : source.overdraftLimit,
                         source.state == Operation.UNCHANGED ? null : AccountState.fromNumber(source.state));
-            case Operation.CREATE_LEDGER -> new LedgerCreation(getText(source));
-            default -> throw new IllegalArgumentException("unknown operation type=" + source.type);
+            case CREATE_LEDGER -> new LedgerCreation(getText(source));
         };
     }
 

@@ -41,10 +41,11 @@ public final class OperationValidator {
             }
         }
         return switch (operation.type) {
-            case Operation.TRANSFER -> findTransferDefect(operation);
-            case Operation.OPEN_ACCOUNT -> findAccountDefect(operation, 0);
-            case Operation.UPDATE_ACCOUNT -> findAccountDefect(operation, Operation.UNCHANGED);
-            default -> new Reply.Failure(ErrorCode.FORBIDDEN, "ledgers are created by the cluster's configuration");
+            case TRANSFER -> findTransferDefect(operation);
+            case OPEN_ACCOUNT -> findAccountDefect(operation, 0);
+            case UPDATE_ACCOUNT -> findAccountDefect(operation, Operation.UNCHANGED);
+            case CREATE_LEDGER ->
+                new Reply.Failure(ErrorCode.FORBIDDEN, "ledgers are created by the cluster's configuration");
         };
     }
 

@@ -66,7 +66,8 @@ class SubmissionTest {
         FrameClient.Result original = client.submitOperation(createTransfer(7, USD, 1, 2, 10));
         fixture.runForMillis(20);
         // The general form, with an unused ledger, of the transfer that the canonical encoding writes as a pair.
-        ByteWriter item = new ByteWriter().writeByte(Operation.TRANSFER).writeByte(2);
+        ByteWriter item =
+                new ByteWriter().writeByte(Operation.TRANSFER.getTag()).writeByte(2);
         item.writeVarint(EUR)
                 .writeVarint(USD)
                 .writeLong(0)

@@ -189,9 +189,11 @@ class QueryAnswersTest {
                         cursor.getOriginalPosition(),
                         expected.auxiliary());
                 assertThat(actual).isEqualTo(expected);
-                assertThat(new long[] {operation.type, operation.idLow, operation.legCount})
+                assertThat(new long[] {operation.type.getTag(), operation.idLow, operation.legCount})
                         .containsExactly(
-                                expected.operation().type, expected.operation().idLow, expected.operation().legCount);
+                                expected.operation().type.getTag(),
+                                expected.operation().idLow,
+                                expected.operation().legCount);
             }
         }
     }

@@ -239,9 +239,12 @@ public final class Plan extends Padded {
             idHashes[idIndex] = idHash;
             idOperations[idIndex] = operation;
             describeOperation(operation);
-            checkCount = decoded.type == Operation.TRANSFER
-                    ? planTransfer(operation, checkCount)
-                    : planAdministration(operation, checkCount);
+            checkCount = switch (decoded.type) {
+                case TRANSFER -> planTransfer(operation, checkCount);
+                case OPEN_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.OPEN, decoded.openingBalance);
+                case UPDATE_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.UPDATE, 0);
+                case CREATE_LEDGER -> planCreation(checkCount);
+            };
             checkStarts[operation + 1] = checkCount;
         }
         return true;
@@ -307,27 +310,21 @@ public final class Plan extends Padded {
         checks.addCheck(orderIndex, operation, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
     }
 
-    private int planAdministration(int operation, int orderIndex) {
+    private int planAccountCheck(int operation, int orderIndex, int kind, long amount) {
         hasOnlyTransfers = false;
-        if (decoded.type == Operation.CREATE_LEDGER) {
-            var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
-            if (!createdCode.equals(ledgerCode)) {
-                throw new IllegalStateException(
-                        "the log created ledger index=%d as %s, but the configuration names it %s"
-                                .formatted(ledger, createdCode, ledgerCode));
-            }
-            return orderIndex;
-        }
-        boolean opens = decoded.type == Operation.OPEN_ACCOUNT;
-        descriptors[operation] |= opens ? OPEN_FLAG : 0;
-        int check = checks.addCheck(
-                orderIndex,
-                operation,
-                opens ? PlanChecks.OPEN : PlanChecks.UPDATE,
-                Rank.ACCOUNT,
-                decoded.account,
-                opens ? decoded.openingBalance : 0);
+        descriptors[operation] |= kind == PlanChecks.OPEN ? OPEN_FLAG : 0;
+        int check = checks.addCheck(orderIndex, operation, kind, Rank.ACCOUNT, decoded.account, amount);
         checks.setParameters(check, decoded.overdraftLimit, decoded.state);
         return orderIndex + 1;
+    }
+
+    private int planCreation(int orderIndex) {
+        hasOnlyTransfers = false;
+        var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
+        if (!createdCode.equals(ledgerCode)) {
+            throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
+                    .formatted(ledger, createdCode, ledgerCode));
+        }
+        return orderIndex;
     }
 }

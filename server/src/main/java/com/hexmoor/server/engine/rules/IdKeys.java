@@ -19,8 +19,10 @@ public record IdKeys(long salt) {
 
     /** Returns principal for an operation with an id, and a negative number for each other type. */
     public static long getSpace(long principal, Operation operation) {
-        boolean hasId = operation.type == Operation.TRANSFER || operation.type == Operation.UPDATE_ACCOUNT;
-        return hasId ? principal : -operation.type;
+        return switch (operation.type) {
+            case TRANSFER, UPDATE_ACCOUNT -> principal;
+            case OPEN_ACCOUNT, CREATE_LEDGER -> -operation.type.getTag();
+        };
     }
 
     public static long getLow(Operation operation) {
