@@ -82,6 +82,8 @@ final class SettingRules {
         addRange("snapshot_min_lag_bytes", 0, MAX_LONG);
         addRange("common_checkpoint_positions", 1, MAX_LONG);
         addRange("history_fetch_bytes", 1, 16 << 20);
+        addRange("history_local_bytes", 0, MAX_LONG);
+        addRange("archive_interval_millis", 16, 20_000);
         addRange("history_page_bytes", 1, 256 << 10);
         addRange("history_scrub_bytes_per_second", 0, MAX_LONG);
         addRange("history_scrub_pause_millis", 1, MAX_INT);

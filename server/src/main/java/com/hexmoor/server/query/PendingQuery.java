@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.wire.MessageType;
 import java.util.function.Supplier;
 
@@ -64,7 +65,7 @@ final class PendingQuery {
             fail(ErrorCode.OVERLOADED, "the gateway has not read queuedBytes=" + link.getQueuedBytes());
         } else if (!isFinished) {
             isFinished = true;
-            link.send(message);
+            MessageFragments.sendMessage(link, message);
         }
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementReader {
     // A page ends early at this cost, so that its time is bounded however long the history is. A local read costs 1.
     private static final int MAX_PAGE_COST = 16_384;
+    private static final int ARCHIVE_READ_COST = MAX_PAGE_COST / 32;
     private static final int BUILD_COST = MAX_PAGE_COST / 4;
 
     private final HistoryScanner scanner;
@@ -95,6 +96,12 @@ final class StatementReader {
         if (scanner.getBlockEndPosition(range, block) <= position) {
             return;
         }
+        if (pageCost >= MAX_PAGE_COST && position > query.cursor().position()) {
+            hasMore = true;
+            return;
+        }
+        // A summary takes about four requests, and a block one.
+        pageCost += range.lastPosition() <= scanner.getLocalPosition() ? ARCHIVE_READ_COST / 4 : 0;
         scanner.seekPosition(Math.max(position, scanner.getBlockEndPosition(range, block - 1)) + 1);
         do {
             if (decoder.decodeIfApplied(scanner.record)) {
@@ -104,16 +111,22 @@ final class StatementReader {
     }
 
     private SegmentSummary.Postings loadPostings(SegmentRange range) {
-        pageCost++;
         try (HistorySummaryFile file = scanner.openSummary(range.number())) {
+            pageCost += file != null && file.isOnlyArchived() ? ARCHIVE_READ_COST : 1;
+            SegmentSummary.Postings postings = file == null ? null : SegmentSummary.findPostings(file, query.account());
+            if (postings != null) {
+                return postings;
+            }
+        }
+        pageCost += BUILD_COST;
+        try (HistorySummaryFile file = scanner.createSummary(range.number())) {
+            SegmentSummary.build(scanner, ledger, range, file);
             SegmentSummary.Postings postings = SegmentSummary.findPostings(file, query.account());
             if (postings == null) {
-                pageCost += BUILD_COST;
-                SegmentSummary.build(scanner, ledger, range, file);
-                postings = SegmentSummary.findPostings(file, query.account());
-            }
-            if (postings == null) {
                 throw new CorruptDataException("the new summary of segment=" + range.number() + " fails its checksum");
+            }
+            if (file.isOnlyArchived()) {
+                file.upload();
             }
             return postings;
         }

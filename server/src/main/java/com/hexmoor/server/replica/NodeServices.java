@@ -5,6 +5,7 @@ import com.hexmoor.server.replica.recovery.TransferQueue;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.history.HistoryVolume;
 
 /**
  * What all replicas of a node share.
@@ -17,6 +18,7 @@ record NodeServices(
         PeerLinks transferLinks,
         TransferQueue transfers,
         QueryQueues queryQueues,
+        HistoryVolume historyVolume,
         BackgroundQueue fileQueue) {
     static NodeServices create(NodeRuntime runtime) {
         return new NodeServices(
@@ -24,6 +26,7 @@ record NodeServices(
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
+                new HistoryVolume(runtime),
                 runtime.createBackgroundQueue("generations"));
     }
 }

@@ -6,6 +6,7 @@ import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
+import com.hexmoor.server.query.SegmentSummary;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.input.InputRunner;
 import com.hexmoor.server.replica.recovery.CatchUp;
@@ -20,8 +21,9 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.History;
-import com.hexmoor.server.storage.history.HistoryScrubber;
+import com.hexmoor.server.storage.history.HistoryMaintenance;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
@@ -40,7 +42,7 @@ final class Replica implements ReplicaView {
     final OutcomeServer outcomeServer;
     final Checkpointer checkpointer;
     final SnapshotServer snapshotServer;
-    final HistoryScrubber scrubber;
+    final HistoryMaintenance maintenance;
     final ReplicaQueries queries;
 
     private final int ledger;
@@ -73,7 +75,11 @@ final class Replica implements ReplicaView {
                 idMemoryBytes);
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
-            history = new History(runtime, directory.getDirectory(ReplicaPart.HISTORY), checkpointPosition);
+            history = new History(
+                    runtime,
+                    directory.getDirectory(ReplicaPart.HISTORY),
+                    checkpointPosition,
+                    ArchivedHistory.open(runtime, ledger));
         } catch (CorruptDataException exception) {
             idIndex.close();
             throw exception;
@@ -111,7 +117,13 @@ final class Replica implements ReplicaView {
                 checkpoints,
                 directory.getDirectory(ReplicaPart.IDS),
                 metadata == null ? new byte[0] : metadata.idManifest());
-        scrubber = new HistoryScrubber(runtime, history);
+        maintenance = new HistoryMaintenance(
+                runtime,
+                ledger,
+                history,
+                services.historyVolume(),
+                services.transferLinks(),
+                (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(runtime, ledger, checkpointer::openSnapshot, services.transfers());
         queries = new ReplicaQueries(runtime, this, services.queryQueues());
     }
@@ -140,8 +152,8 @@ final class Replica implements ReplicaView {
         snapshotServer.doWork(nowNanos);
         if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
-            deadline = Math.min(deadline, scrubber.doWork(nowNanos, getDecidedPosition()));
         }
+        deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));
         return Math.min(deadline, Math.min(history.doWork(nowNanos, getDecidedPosition()), idIndex.doWork(nowNanos)));
     }
 
@@ -158,6 +170,7 @@ final class Replica implements ReplicaView {
 
     void close() {
         queries.close();
+        maintenance.close();
         historyServer.close();
         snapshotServer.close();
         history.close();

@@ -124,6 +124,8 @@ final class ReplicaHost {
                 case MessageType.SNAPSHOT_MANIFEST ->
                     snapshots.onManifest(link, message, current.catchUp, getHistoryBytes());
                 case MessageType.SNAPSHOT_RANGE -> snapshots.onRange(link, message);
+                case MessageType.FETCH_SEGMENT -> current.maintenance.onFetchSegment(link, message);
+                case MessageType.SEGMENT -> current.maintenance.onSegment(link, message);
                 case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
                 case MessageType.QUERY -> current.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);

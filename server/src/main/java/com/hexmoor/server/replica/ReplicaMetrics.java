@@ -39,10 +39,6 @@ record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
                 "checkpoints_total",
                 "Checkpoints completed.",
                 () -> host.getReplica().checkpointer.getCompletedCount());
-        register(
-                "scrubs_total",
-                "Complete verifications of the history.",
-                () -> host.getReplica().scrubber.getCompletedPassCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> host.getRebuildCount());
         register(
                 "id_filter_bytes",
@@ -56,10 +52,6 @@ record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
                 "inbox_bytes",
                 "Received input that is not yet executed.",
                 () -> host.getReplica().inbox.getByteCount());
-        register(
-                "history_bytes",
-                "The size of the history.",
-                () -> host.getReplica().getHistory().getByteCount());
     }
 
     private void register(String name, String help, DoubleSupplier value) {

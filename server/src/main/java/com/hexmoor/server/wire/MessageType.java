@@ -81,6 +81,12 @@ public final class MessageType {
     /** Reply to QUERY: varint request id, then the answer. */
     public static final int QUERY_REPLY = 71;
 
+    /** Replica to sibling: varint ledger, varint request id, varint number of a sealed segment, varint file offset. */
+    public static final int FETCH_SEGMENT = 77;
+
+    /** Reply to FETCH_SEGMENT: varint ledger, varint request id, varint file size (0 if unavailable), the next bytes. */
+    public static final int SEGMENT = 78;
+
     /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
     public static final int CHUNK_COPY = 80;
 

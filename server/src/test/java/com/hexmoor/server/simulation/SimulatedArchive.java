@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A cluster's archive in memory, which can be down, slow, full or damaged. */
@@ -17,6 +18,7 @@ public final class SimulatedArchive implements Archive {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final RandomGenerator random;
     private double failureProbability;
+    private Consumer<String> writeListener = _ -> {};
     private boolean isFull;
     private long callNanos;
     private long totalCallNanos;
@@ -38,6 +40,11 @@ public final class SimulatedArchive implements Archive {
     /** Sets the time for which each call blocks its background queue. */
     public void setCallNanos(long callNanos) {
         this.callNanos = callNanos;
+    }
+
+    /** Sets an action that receives the key of each object right after it is stored. */
+    public void setWriteListener(Consumer<String> writeListener) {
+        this.writeListener = writeListener;
     }
 
     /** Returns the stored objects, which a test may remove or damage. */
@@ -74,6 +81,7 @@ public final class SimulatedArchive implements Archive {
         } catch (IOException | UncheckedIOException e) {
             throw new ArchiveException(Kind.UNAVAILABLE, key, e);
         }
+        writeListener.accept(key);
         injectFailure(key);
     }
 

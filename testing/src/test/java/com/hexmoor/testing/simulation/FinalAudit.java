@@ -44,7 +44,8 @@ final class FinalAudit {
         return position;
     }
 
-    void auditCluster() {
+    /** Returns the published order. */
+    List<LogEntry> auditCluster() {
         long position = waitForAgreement();
         var requests = new ArrayList<Request>();
         for (NodeConfig node : context.getCluster().getConfig().nodes()) {
@@ -61,6 +62,7 @@ final class FinalAudit {
                         "log.duplicates",
                         log.stream().filter(entry -> entry.result().duplicate()).count());
         HistoryChecker.checkHistory(context.getLedgers(), context.getHistory(), log);
+        return log;
     }
 
     private boolean pollAgreement(long position) {

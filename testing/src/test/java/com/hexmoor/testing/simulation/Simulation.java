@@ -3,10 +3,12 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
+import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -25,17 +27,22 @@ final class Simulation {
     private final Supervisor supervisor;
     private final Workload workload;
     private final TokenCheck tokenCheck;
+    private final ArchiveFaults archiveFaults;
 
     /** forcedScenario and settingOverrides replace what the seed draws. */
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
         random = new RandomChoices(new SplittableRandom(seed).split());
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
-        SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settingOverrides);
+        RandomChoices archiveRandom = ArchiveFaults.createRandom(seed);
+        Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
+        settings.putAll(settingOverrides);
+        SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
         context = new SimulationContext(cluster, scenario, random);
         scheduler = context.getScheduler();
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
         workload = new Workload(context);
+        archiveFaults = new ArchiveFaults(context, archiveRandom);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
     }
 
@@ -59,7 +66,14 @@ final class Simulation {
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
             requireFinished("a healed cluster takes new operations");
             tokenCheck.requireRevocation();
-            new FinalAudit(context, workload.getAdmin()).auditCluster();
+            List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
+            if (!context.getCluster()
+                    .getConfig()
+                    .settings()
+                    .getString("archive_url", "")
+                    .isEmpty()) {
+                new ArchiveCheck(context, supervisor).requireHistories(log);
+            }
         } finally {
             // A needless rebuild is reported first, because it is the likely cause of any later failure.
             supervisor.checkRebuilds();
@@ -92,8 +106,10 @@ final class Simulation {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
+            archiveFaults.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);
             faults.healFaults();
+            archiveFaults.healFaults();
         } else {
             new PromptnessCheck(context, workload).requireFinished(trafficNanos);
         }

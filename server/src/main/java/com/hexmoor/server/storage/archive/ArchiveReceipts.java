@@ -1,88 +1,158 @@
 package com.hexmoor.server.storage.archive;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads a file that every replica builds alike, and records in the archive that two of them agree on it. The first
- * node that finds the object equal to its own file names itself in KEY.verified, and the second in KEY.receipt.
+ * Uploads a file that every replica builds alike, and records in the archive that two of them agree on it.
  *
- * <p>Methods block, and throw {@link com.hexmoor.server.runtime.ArchiveException}.
+ * <p>The uploader writes the file's hash and its own name to KEY.receipt. A second node whose file has that hash reads the
+ * object back, and confirms the receipt. An existing object is replaced only by a file on whose hash two nodes agree, so
+ * one diverged or damaged replica cannot destroy it.
+ *
+ * <p>Methods block, and throw {@link ArchiveException}.
  */
 public final class ArchiveReceipts {
-    private static final String VERIFIED_SUFFIX = ".verified";
-    private static final String RECEIPT_SUFFIX = ".receipt";
-    private static final int READ_BYTES = 256 << 10;
+    public static final String RECEIPT_SUFFIX = ".receipt";
+
+    private static final int READ_BYTES = 1 << 20;
+
+    public enum State {
+        /** No second node has confirmed an object yet. */
+        PENDING,
+        /** Two nodes agree on the file's hash, and one has read the object back. */
+        CONFIRMED,
+        /** Two nodes agree on another hash than the file's. */
+        CONFLICT
+    }
+
+    /** Two CRCs with different polynomials, which run at memory speed. Replicas fail, but do not forge. */
+    private record Hash(long size, long checksums) {}
+
+    private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {}
+
+    private interface RangeReader {
+        void readFully(long offset, byte[] target, int length);
+    }
 
     private final Archive archive;
-    private final byte[] nodeId;
+    private final String nodeId;
 
     public ArchiveReceipts(Archive archive, String nodeId) {
         this.archive = archive;
-        this.nodeId = nodeId.getBytes(StandardCharsets.UTF_8);
+        this.nodeId = nodeId;
     }
 
-    /** Uploads file if key is absent and mayUpload, and returns whether two nodes have found the object equal to their files. */
+    /** Takes this node's next step for file, and returns whether it is {@link State#CONFIRMED}. */
     public boolean archive(String key, DiskFile file, boolean mayUpload) {
-        if (exists(key + RECEIPT_SUFFIX)) {
-            return true;
-        }
-        if (!exists(key)) {
-            if (!mayUpload) {
-                return false;
-            }
-            archive.create(key, ArchiveContent.of(file));
-        }
-        String verifiedKey = key + VERIFIED_SUFFIX;
-        if ((exists(verifiedKey) && namesThisNode(verifiedKey)) || !isEqual(key, file)) {
-            return false;
-        }
-        if (archive.create(verifiedKey, ArchiveContent.of(nodeId)) || namesThisNode(verifiedKey)) {
-            return false;
-        }
-        archive.create(key + RECEIPT_SUFFIX, ArchiveContent.of(nodeId));
-        return true;
+        return advance(key, file, () -> mayUpload) == State.CONFIRMED;
     }
 
     /**
-     * Returns whether the object equals file, after replacing it if it is missing or differs. Call it just before deleting
-     * file, whose integrity the caller must have checked.
+     * Takes this node's next step for file.
+     *
+     * @param prepareUpload is called if no node has uploaded an equal file, and returns whether this one should
+     */
+    public State advance(String key, DiskFile file, BooleanSupplier prepareUpload) {
+        Receipt receipt = readReceipt(key);
+        if (receipt != null && receipt.isConfirmed) {
+            return receipt.hash.equals(hashFile(key, file)) ? State.CONFIRMED : State.CONFLICT;
+        }
+        if (receipt != null && receipt.uploaderId.equals(nodeId)) {
+            return State.PENDING;
+        }
+        if (receipt != null && receipt.hash.equals(hashFile(key, file))) {
+            if (restoreObject(key, file, receipt.hash)) {
+                writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
+                return State.CONFIRMED;
+            }
+        } else if (prepareUpload.getAsBoolean()) {
+            archive.create(key, ArchiveContent.of(file));
+            // An upload can take long enough for two other nodes to finish.
+            if (Objects.equals(readReceipt(key), receipt)) {
+                writeReceipt(key, new Receipt(hashFile(key, file), nodeId, false));
+            }
+        }
+        return State.PENDING;
+    }
+
+    /** Returns whether some node has uploaded key. */
+    public boolean isUploaded(String key) {
+        return readReceipt(key) != null;
+    }
+
+    /**
+     * Reads the object of a file that was confirmed earlier, repairs it if it can, and returns whether it then equals file.
+     * Call it just before deleting file, whose own checksums the caller must have verified.
      */
     public boolean verify(String key, DiskFile file) {
-        if (isEqual(key, file)) {
+        Hash hash = hashFile(key, file);
+        Receipt receipt = readReceipt(key);
+        if (receipt != null && receipt.isConfirmed) {
+            return receipt.hash.equals(hash) && restoreObject(key, file, hash);
+        }
+        // The receipt was lost, and the other nodes may have deleted their files, so an equal object suffices.
+        return archive(key, file, true) || hash.equals(hashObject(key));
+    }
+
+    private boolean restoreObject(String key, DiskFile file, Hash agreedHash) {
+        if (agreedHash.equals(hashObject(key))) {
             return true;
         }
         archive.replace(key, ArchiveContent.of(file));
-        return isEqual(key, file);
+        return agreedHash.equals(hashObject(key));
     }
 
-    private boolean exists(String key) {
-        return archive.getSize(key) != Archive.ABSENT;
+    /** Returns null if the receipt is absent or damaged. */
+    private @Nullable Receipt readReceipt(String key) {
+        ByteReader in = ChecksummedObjects.read(archive, key + RECEIPT_SUFFIX);
+        return in == null
+                ? null
+                : new Receipt(new Hash(in.readVarint(), in.readLong()), in.readString(), in.readBoolean());
     }
 
-    private boolean namesThisNode(String key) {
-        return Arrays.equals(archive.readAll(key), nodeId);
+    private void writeReceipt(String key, Receipt receipt) {
+        ChecksummedObjects.write(
+                archive,
+                key + RECEIPT_SUFFIX,
+                new ByteWriter()
+                        .writeVarint(receipt.hash.size)
+                        .writeLong(receipt.hash.checksums)
+                        .writeString(receipt.uploaderId)
+                        .writeBoolean(receipt.isConfirmed));
     }
 
-    private boolean isEqual(String key, DiskFile file) {
-        long size = file.getSize();
-        if (archive.getSize(key) != size) {
-            return false;
+    private Hash hashObject(String key) {
+        return computeHash(
+                archive.getSize(key), (offset, target, length) -> archive.read(key, offset, target, 0, length));
+    }
+
+    private static Hash hashFile(String key, DiskFile file) {
+        return computeHash(
+                file.getSize(),
+                (offset, target, length) -> ChecksummedBlock.readFully(file, key, offset, target, length));
+    }
+
+    private static Hash computeHash(long size, RangeReader reader) {
+        var high = new CRC32C();
+        var low = new CRC32();
+        var buffer = new byte[Math.clamp(size, 0, READ_BYTES)];
+        for (long offset = 0; offset < size; offset += buffer.length) {
+            int length = (int) Math.min(buffer.length, size - offset);
+            reader.readFully(offset, buffer, length);
+            high.update(buffer, 0, length);
+            low.update(buffer, 0, length);
         }
-        byte[] local = new byte[(int) Math.min(size, READ_BYTES)];
-        byte[] archived = new byte[local.length];
-        for (long offset = 0; offset < size; offset += local.length) {
-            int length = (int) Math.min(local.length, size - offset);
-            ChecksummedBlock.readFully(file, key, offset, local, length);
-            archive.read(key, offset, archived, 0, length);
-            if (!Arrays.equals(local, 0, length, archived, 0, length)) {
-                return false;
-            }
-        }
-        return true;
+        return new Hash(size, high.getValue() << Integer.SIZE | low.getValue());
     }
 }

@@ -6,7 +6,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 
 /** Reads the blocks of segment files for one thread. It reads ahead while its caller asks for consecutive blocks. */
 final class BlockReader {
-    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_READ_BYTES = 1 << 20;
 
     final RecordBlock block = new RecordBlock(0);
 

@@ -9,10 +9,13 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of one ledger replica with their outcomes, addressed by position; also its write-ahead log. A mark is a
@@ -24,26 +27,41 @@ import java.util.function.Function;
 public final class History {
     private static final int PAGES_IN_MEMORY = 64;
 
-    private final HistoryTasks tasks = new HistoryTasks();
-    private final SegmentStore store;
-    private final HistoryTail tail;
+    final HistoryTasks tasks = new HistoryTasks();
+    final SegmentStore store;
+    final HistoryTail tail;
+
     private final SegmentSealer sealer;
     private final BackgroundQueue readQueue;
 
     /** Separate, because a sibling whose fetch waits behind many lookups turns to the log, and then needs lookups too. */
     private final BackgroundQueue outcomeQueue;
 
+    /** Separate, so that a slow archive delays no read of local records. */
+    private final BackgroundQueue archiveQueue;
+
+    /** Values of the archived prefix that end after retainedPosition, oldest first. */
+    private final ArrayDeque<SegmentPrefix> retainedPrefixes = new ArrayDeque<>();
+
+    private long retainedPosition;
+    private SegmentPrefix deletable;
+
+    /** Opens a history without an archive. */
+    public History(NodeRuntime runtime, String directory, long checkpointPosition) {
+        this(runtime, directory, checkpointPosition, null);
+    }
+
     /**
      * Restores the state of the last sync, reading a bounded amount.
      *
      * @throws CorruptDataException if that state ends before checkpointPosition
      */
-    public History(NodeRuntime runtime, String directory, long checkpointPosition) {
+    public History(NodeRuntime runtime, String directory, long checkpointPosition, @Nullable ArchivedHistory archive) {
         long memoryBytes = runtime.getMemoryBytes()
                 / Math.max(1, runtime.getSelf().ledgers().size());
         long configuredPageBytes = runtime.getCluster().settings().getLong("history_page_bytes", memoryBytes / 1024);
         int pageBytes = Math.clamp(configuredPageBytes, 4 << 10, 256 << 10);
-        store = new SegmentStore(new HistoryDirectory(runtime.getDisk(), directory), Math.max(4, pageBytes >> 12));
+        store = new SegmentStore(new HistoryDirectory(runtime.getDisk(), directory), archive, pageBytes);
         try {
             tail = new HistoryTail(runtime, store, tasks, (long) pageBytes * PAGES_IN_MEMORY, checkpointPosition);
         } catch (CorruptDataException exception) {
@@ -53,6 +71,9 @@ public final class History {
         sealer = new SegmentSealer(store, tail, tasks, runtime.createBackgroundQueue("history-seal"));
         readQueue = runtime.createBackgroundQueue("history-read");
         outcomeQueue = runtime.createBackgroundQueue("history-outcomes");
+        archiveQueue = runtime.createBackgroundQueue("history-archived");
+        deletable = store.deleted;
+        retainedPrefixes.add(store.archived);
     }
 
     /** Returns the position of the last mark. */
@@ -63,6 +84,39 @@ public final class History {
     /** Returns the end of the segments that no longer change. Later records are always in memory or on local disk. */
     public long getSealedPosition() {
         return store.sealed.lastPosition();
+    }
+
+    /** Returns the end of the segments that two replicas have confirmed in the archive. */
+    public long getArchivedPosition() {
+        return store.archived.lastPosition();
+    }
+
+    /** Returns the position after which all records are in memory or on local disk. Any thread may call it. */
+    public long getLocalPosition() {
+        return store.deleted.lastPosition();
+    }
+
+    /** Keeps the records after position on local disk and in snapshots. Until the first call, that is all of them. */
+    public void retainAfter(long position) {
+        retainedPosition = position;
+    }
+
+    /** Returns the segments that are archived and not retained. */
+    SegmentPrefix getDeletable() {
+        while (!retainedPrefixes.isEmpty() && retainedPrefixes.element().lastPosition() <= retainedPosition) {
+            deletable = retainedPrefixes.remove();
+        }
+        return deletable;
+    }
+
+    void setArchived(SegmentPrefix archived) {
+        store.archived = archived;
+        retainedPrefixes.add(archived);
+        tail.markDirty();
+    }
+
+    public long getLocalByteCount() {
+        return getByteCount() - store.deleted.byteCount();
     }
 
     /** Returns the size of all segments. */
@@ -116,7 +170,7 @@ public final class History {
     }
 
     /**
-     * Loads the record at position, blocking if it is not in memory. Its bytes are valid until the next read into the
+     * Loads a local record, blocking if it is not in memory. Its bytes are valid until the next read into the
      * same record, and until the next reservation. Workers may call it concurrently.
      */
     public void read(long position, HistoryRecord into) {
@@ -127,7 +181,7 @@ public final class History {
         BlockReader reader = into.blockReader == null ? new BlockReader() : into.blockReader;
         into.blockReader = reader;
         reader.discardBuffer();
-        reader.loadBlock(store, tail.lateOutcomes, position);
+        readLocally(position, () -> reader.loadBlock(store, tail.lateOutcomes, position));
         reader.block.loadRecord(reader.block.findIndex(position), into);
         if (into.position != position) {
             throw new CorruptDataException("the history has no record at position=" + position);
@@ -137,8 +191,11 @@ public final class History {
     /** Returns the records after afterPosition through the first mark that ends maxBytes later, or the last mark. */
     public byte[] readForReplay(long afterPosition, int maxBytes) {
         var scanner = new HistoryScanner(store, tail);
-        return HistoryFetches.copyRecords(scanner, afterPosition, maxBytes, new ByteWriter())
-                .toByteArray();
+        var out = new ByteWriter();
+        readLocally(
+                afterPosition + 1,
+                () -> HistoryFetches.copyRecords(scanner, afterPosition, tail.getMark(), maxBytes, out));
+        return out.toByteArray();
     }
 
     /**
@@ -147,10 +204,15 @@ public final class History {
      */
     public void fetchAfter(long afterPosition, int maxBytes, ByteWriter out, Consumer<ByteWriter> onRead) {
         int initialLength = out.getLength();
-        scan(readQueue, scanner -> HistoryFetches.copyRecords(scanner, afterPosition, maxBytes, out), onRead, _ -> {
-            out.truncate(initialLength);
-            onRead.accept(out);
-        });
+        LogCursor end = tail.getMark();
+        scan(
+                selectQueue(afterPosition + 1, readQueue),
+                scanner -> HistoryFetches.copyRecords(scanner, afterPosition, end, maxBytes, out),
+                _ -> onRead.accept(out),
+                _ -> {
+                    out.truncate(initialLength);
+                    onRead.accept(out);
+                });
     }
 
     /** Looks up positions in the background, and then adds those that are decided and available to the stream. */
@@ -160,7 +222,7 @@ public final class History {
             onDone.run();
         };
         scan(
-                outcomeQueue,
+                selectQueue(Arrays.stream(ascendingPositions).findFirst().orElse(Long.MAX_VALUE), outcomeQueue),
                 scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions),
                 onRead,
                 _ -> onDone.run());
@@ -195,13 +257,14 @@ public final class History {
     public List<SnapshotFile> openSnapshotFiles() {
         // The journal is opened first, because the other files already hold whatever it names.
         var files = new ArrayList<>(List.of(tail.journal.openSnapshotFile()));
-        store.openSnapshotFiles(files);
+        store.openSnapshotFiles(getDeletable(), files);
         return files;
     }
 
     /** Reads a whole copy of a snapshot file, and throws {@link CorruptDataException} if it is damaged. It blocks. */
     public static void verifySnapshotFile(DiskFile file, String path, boolean isCanonical) {
-        if (!path.endsWith(SegmentCatalog.FILE_NAME)) {
+        // Readers tolerate damage in these two kinds of file.
+        if (!path.endsWith(SegmentCatalog.FILE_NAME) && !path.endsWith(HistoryFormat.MARKS_SUFFIX)) {
             HistoryFormat.verifyBlocks(file, path);
         }
         if (isCanonical) {
@@ -218,5 +281,21 @@ public final class History {
     public void close() {
         tasks.close();
         store.close();
+    }
+
+    private BackgroundQueue selectQueue(long firstPosition, BackgroundQueue localQueue) {
+        return firstPosition <= getLocalPosition() ? archiveQueue : localQueue;
+    }
+
+    /** Execution can wait neither for the archive nor for a repair, so the replica rebuilds instead. */
+    private void readLocally(long firstPosition, Runnable reader) {
+        if (firstPosition <= getLocalPosition()) {
+            throw new CorruptDataException("execution needs position=" + firstPosition + ", which is only archived");
+        }
+        try {
+            reader.run();
+        } catch (HistoryUnavailableException cause) {
+            throw new CorruptDataException(String.valueOf(cause.getMessage()));
+        }
     }
 }

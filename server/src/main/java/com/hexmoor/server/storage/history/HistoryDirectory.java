@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * calls throw {@link CancellationException}, so a late background task creates no file.
  */
 final class HistoryDirectory {
+    private static final String UNNAMED_FILE_NAME = "unnamed.tmp";
     private static final int MAX_UNSYNCED_FILES = 16;
 
     /** A process's histories sync one at a time, so that they do not fill the queue of a disk that the log shares. */
@@ -46,6 +47,13 @@ final class HistoryDirectory {
     synchronized SharedFile create(String name) {
         delete(name);
         return openOrCreate(name);
+    }
+
+    /** Creates a temporary file, which disappears when it is closed. */
+    synchronized SharedFile createUnnamed() {
+        SharedFile created = create(UNNAMED_FILE_NAME);
+        delete(UNNAMED_FILE_NAME);
+        return created;
     }
 
     synchronized void delete(String name) {

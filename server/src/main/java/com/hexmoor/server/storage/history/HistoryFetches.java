@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
@@ -9,23 +10,33 @@ import java.util.List;
 
 /** The background parts of {@link History#fetchAfter} and {@link History#findOutcomes}. */
 final class HistoryFetches {
+    /** More than the records of any one input, which is the longest distance between two intact marks. */
+    private static final int MAX_EXCESS_BYTES = 4 * Link.MAX_MESSAGE_BYTES;
+
     private HistoryFetches() {}
 
-    /** Appends the records and marks after afterPosition, through the first mark that brings out to maxBytes. */
-    static ByteWriter copyRecords(HistoryScanner scanner, long afterPosition, int maxBytes, ByteWriter out) {
-        if (afterPosition >= scanner.getEndPosition()) {
-            return out;
+    /**
+     * Appends the records and marks after afterPosition, through the first mark that brings out to maxBytes, or through
+     * end. Returns the position that they reach.
+     */
+    static long copyRecords(HistoryScanner scanner, long afterPosition, LogCursor end, int maxBytes, ByteWriter out) {
+        if (afterPosition >= end.position()) {
+            return afterPosition;
         }
         boolean hasRecord = scanner.seekPosition(afterPosition + 1);
         LogCursor mark;
         do {
-            mark = hasRecord ? scanner.findMark(scanner.record.position) : scanner.getEndMark();
+            mark = hasRecord ? scanner.findMark(scanner.record.position) : end;
+            mark = mark.position() < end.position() ? mark : end;
             for (; hasRecord && scanner.record.position <= mark.position(); hasRecord = scanner.next()) {
                 scanner.record.encode(out);
+                if (out.getLength() - maxBytes > MAX_EXCESS_BYTES) {
+                    throw new HistoryUnavailableException("the marks after position=" + afterPosition + " are lost");
+                }
             }
             HistoryRecord.encodeMark(mark, out);
-        } while (mark.position() < scanner.getEndPosition() && out.getLength() < maxBytes);
-        return out;
+        } while (mark.position() < end.position() && out.getLength() < maxBytes);
+        return mark.position();
     }
 
     record FoundOutcome(long position, long timeMillis, int outcome, long originalPosition, long originalTimeMillis) {}

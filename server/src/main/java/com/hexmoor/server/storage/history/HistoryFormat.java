@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The version, file names and framing that all history files share. */
 final class HistoryFormat {
@@ -12,6 +13,7 @@ final class HistoryFormat {
     static final String SEGMENT_SUFFIX = ".segment";
     static final String MARKS_SUFFIX = ".marks";
     static final String SUMMARY_SUFFIX = ".summary";
+    static final List<String> SUFFIXES = List.of(SEGMENT_SUFFIX, MARKS_SUFFIX, SUMMARY_SUFFIX);
 
     private HistoryFormat() {}
 

@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.List;
@@ -46,6 +47,11 @@ public final class HistoryScanner {
 
     public long getSealedPosition() {
         return sealed.lastPosition();
+    }
+
+    /** See {@link History#getLocalPosition()}. */
+    public long getLocalPosition() {
+        return store.deleted.lastPosition();
     }
 
     public long getSegmentBytes() {
@@ -104,14 +110,29 @@ public final class HistoryScanner {
                 : store.readSegment(range.number(), segment -> segment.index().getLastPosition(blockIndex));
     }
 
-    /** Opens or creates a file for data derived from a sealed segment. */
-    public HistorySummaryFile openSummary(long segmentNumber) {
-        return new HistorySummaryFile(
-                store.directory.openOrCreate(HistoryFormat.getFileName(segmentNumber, HistoryFormat.SUMMARY_SUFFIX)));
+    /** Opens the summary of a sealed segment where that segment is, on disk or in the archive; null if it is absent. */
+    public @Nullable HistorySummaryFile openSummary(long segmentNumber) {
+        try {
+            return new HistorySummaryFile(
+                    store, segmentNumber, store.openFile(segmentNumber, HistoryFormat.SUMMARY_SUFFIX));
+        } catch (CorruptDataException absent) {
+            return null;
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                return null;
+            }
+            throw failure;
+        }
     }
 
-    LogCursor getEndMark() {
-        return endMark;
+    /** Creates an empty summary, which is temporary if its segment is no longer on disk. */
+    public HistorySummaryFile createSummary(long segmentNumber) {
+        synchronized (store.directory) {
+            SharedFile created = segmentNumber < store.deleted.segmentCount()
+                    ? store.directory.createUnnamed()
+                    : store.directory.create(HistoryFormat.getFileName(segmentNumber, HistoryFormat.SUMMARY_SUFFIX));
+            return new HistorySummaryFile(store, segmentNumber, created);
+        }
     }
 
     /** Returns a mark at or soon after position, which is at most the end position. Calls must ascend. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,29 @@ import org.jspecify.annotations.Nullable;
 public final class HistorySummaryFile implements AutoCloseable {
     private static final int FIRST_BLOCK_BYTES = ChecksummedBlock.HEADER_BYTES + 1 + Long.BYTES;
 
+    private final SegmentStore store;
+    private final long number;
     private final SharedFile shared;
     private long endOffset = FIRST_BLOCK_BYTES;
 
-    HistorySummaryFile(SharedFile shared) {
+    HistorySummaryFile(SegmentStore store, long number, SharedFile shared) {
+        this.store = store;
+        this.number = number;
         this.shared = shared;
+    }
+
+    /** Returns whether the segment is no longer on local disk. */
+    public boolean isOnlyArchived() {
+        return number < store.deleted.segmentCount();
+    }
+
+    /** Stores the complete file in the archive, if there is one. */
+    public void upload() {
+        ArchivedHistory archive = store.archive;
+        if (archive != null) {
+            archive.objects.replace(
+                    archive.getKey(number, HistoryFormat.SUMMARY_SUFFIX), ArchiveContent.of(shared.file));
+        }
     }
 
     /** Returns null if the file is empty, damaged or of another version. */

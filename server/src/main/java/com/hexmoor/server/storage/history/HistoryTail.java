@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * first frame: byte version, varint segment size, then the fields of any frame
- * frame:       last mark, sealed prefix, marks, late outcomes, varint block count, sized blocks, the writer's state
+ * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state
  * </pre>
  */
 final class HistoryTail {
@@ -89,6 +89,7 @@ final class HistoryTail {
             throw new CorruptDataException("history file=%s ends at position=%d, before checkpointPosition=%d"
                     .formatted(journalPath, mark.position(), minPosition));
         }
+        store.recoverDeletions();
         writer.recoverFiles();
         written = writer.getProgress();
         durable = written;
@@ -222,7 +223,7 @@ final class HistoryTail {
             frame.writeByte(HistoryFormat.VERSION).writeVarint(segmentBytes);
         }
         mark.encode(frame);
-        store.sealed.encode(frame);
+        store.encodePrefixes(frame);
         store.activeMarks.encode(isComplete ? 0 : journaledPosition, mark.position(), frame);
         (isComplete ? lateOutcomes : unjournaledOutcomes).encode(frame);
         List<RecordBlock.Encoded> held = blocks.encodeHeldBlocks(mark.position());
@@ -239,7 +240,7 @@ final class HistoryTail {
 
     private void restoreFrame(ByteReader frame, Map<Long, byte[]> blocksByFirstPosition) {
         mark = LogCursor.decode(frame);
-        store.sealed = SegmentPrefix.decode(frame);
+        store.restorePrefixes(frame);
         store.activeMarks.addEncoded(frame);
         lateOutcomes.addEncoded(frame);
         for (int remaining = frame.readCount(); remaining > 0; remaining--) {

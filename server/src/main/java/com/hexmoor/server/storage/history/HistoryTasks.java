@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.concurrent.CancellationException;
@@ -30,6 +31,8 @@ final class HistoryTasks {
                 return () -> onCompleted.accept(result);
             } catch (HistoryUnavailableException exception) {
                 return () -> onUnavailable.accept(exception);
+            } catch (ArchiveException failure) {
+                return () -> onUnavailable.accept(new HistoryUnavailableException(failure));
             } catch (CorruptDataException exception) {
                 corruption = exception;
             } catch (CancellationException closed) {

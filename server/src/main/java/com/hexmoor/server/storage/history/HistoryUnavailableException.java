@@ -4,6 +4,10 @@ package com.hexmoor.server.storage.history;
 public final class HistoryUnavailableException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    public HistoryUnavailableException(String message) {
+        super(message);
+    }
+
     public HistoryUnavailableException(RuntimeException cause) {
         super(cause.getMessage(), cause);
     }

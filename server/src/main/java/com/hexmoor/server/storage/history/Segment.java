@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 
@@ -24,6 +25,12 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
 
     SegmentFooter readFooter() {
         return SegmentFooter.read(shared.file, shared.path, number);
+    }
+
+    /** Reads the whole file of a full segment, and throws {@link CorruptDataException} if it is damaged. */
+    void verifyBlocks() {
+        HistoryFormat.verifyBlocks(shared.file, shared.path);
+        readFooter();
     }
 
     /**

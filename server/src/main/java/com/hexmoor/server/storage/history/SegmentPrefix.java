@@ -7,8 +7,17 @@ import com.hexmoor.protocol.codec.ByteWriter;
 record SegmentPrefix(long segmentCount, long lastPosition, long byteCount) {
     static final SegmentPrefix EMPTY = new SegmentPrefix(0, 0, 0);
 
-    SegmentPrefix addSegment(SegmentRange range, long fileBytes) {
-        return new SegmentPrefix(range.number() + 1, range.lastPosition(), byteCount + fileBytes);
+    /** Returns the prefix through next, which is the sealed segment after this one. */
+    SegmentPrefix addSegment(Segment next) {
+        long nextLastPosition = next.index().getLastPosition(next.index().getBlockCount() - 1);
+        return new SegmentPrefix(
+                segmentCount + 1,
+                nextLastPosition,
+                byteCount + next.shared().file.getSize());
+    }
+
+    SegmentPrefix selectLonger(SegmentPrefix other) {
+        return other.segmentCount > segmentCount ? other : this;
     }
 
     void encode(ByteWriter out) {

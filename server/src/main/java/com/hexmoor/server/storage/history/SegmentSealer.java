@@ -95,9 +95,7 @@ final class SegmentSealer {
                 throw new CorruptDataException(
                         "history segment=" + number + " lacks an outcome at decidedPosition=" + decidedPosition);
             }
-            sealed = sealed.addSegment(
-                    range,
-                    store.readSegment(number, segment -> segment.shared().file.getSize()));
+            sealed = store.readSegment(number, sealed::addSegment);
         }
         return new Result(sealed, 0);
     }

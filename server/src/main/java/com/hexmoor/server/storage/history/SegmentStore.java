@@ -1,27 +1,47 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.SnapshotFile;
+import com.hexmoor.server.storage.archive.ArchiveCache;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and opens the segments of a history, through a bounded cache of their files and indexes. Thread-safe.
+ * Finds and opens the segments of a history, on disk or in the archive, through a bounded cache of their files and
+ * indexes. Thread-safe.
  *
- * <p>The last segment is <em>active</em>. Earlier ones are <em>full</em>, and <em>sealed</em> once they and all before
- * them are durable with every outcome.
+ * <p>The last segment is <em>active</em>, and earlier ones are <em>full</em>. In order, they become <em>sealed</em> once
+ * they are durable with every outcome, <em>archived</em> once two replicas agree on the archive's copy, and then
+ * <em>deleted</em> from disk. A sealed segment that cannot be read gives {@link HistoryUnavailableException}, because
+ * another copy can replace it; any other gives {@link CorruptDataException}.
  */
 final class SegmentStore {
+    private static final String BASE_FILE_NAME = "base";
+    private static final int ARCHIVE_PAGE_COUNT = 128;
+
     final HistoryDirectory directory;
     final SegmentCatalog catalog;
+    final @Nullable ArchivedHistory archive;
 
     /** The marks of the active segment, and later ones. */
     final MarkList activeMarks = new MarkList();
 
-    volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
+    /** The numbers of the sealed segments whose local files need a repair. */
+    final ConcurrentSkipListSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
 
+    // Only the node thread writes these. Each is a prefix of the one before.
+    volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
+    volatile SegmentPrefix archived = SegmentPrefix.EMPTY;
+    volatile SegmentPrefix deleted = SegmentPrefix.EMPTY;
+
+    private final @Nullable ArchiveCache archiveCache;
     private final int maxCachedCount;
     private final LinkedHashMap<Long, Segment> cache = new LinkedHashMap<>(4, 0.75f, true);
     private long fullCount;
@@ -32,11 +52,39 @@ final class SegmentStore {
 
     private boolean isClosed;
 
-    SegmentStore(HistoryDirectory directory, int maxCachedCount) {
+    /** pageBytes scales the caches with the heap. */
+    SegmentStore(HistoryDirectory directory, @Nullable ArchivedHistory archive, int pageBytes) {
         this.directory = directory;
-        this.maxCachedCount = maxCachedCount;
+        this.archive = archive;
+        archiveCache = archive == null ? null : new ArchiveCache(archive.objects, pageBytes / 8, ARCHIVE_PAGE_COUNT);
+        maxCachedCount = Math.max(4, pageBytes >> 12);
         catalog = new SegmentCatalog(
                 directory, number -> readSegment(number, Segment::readFooter).range());
+    }
+
+    void encodePrefixes(ByteWriter out) {
+        sealed.encode(out);
+        archived.encode(out);
+        deleted.encode(out);
+    }
+
+    void restorePrefixes(ByteReader in) {
+        sealed = SegmentPrefix.decode(in);
+        archived = SegmentPrefix.decode(in);
+        deleted = SegmentPrefix.decode(in);
+    }
+
+    /** Completes the restored prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
+    void recoverDeletions() {
+        try (SharedFile base = directory.openIfPresent(BASE_FILE_NAME)) {
+            if (base != null) {
+                SegmentPrefix omitted = SegmentPrefix.decode(HistoryFormat.readBlock(base.file, base.path, 0));
+                sealed = sealed.selectLonger(omitted);
+                archived = archived.selectLonger(omitted);
+                deleted = deleted.selectLonger(omitted);
+            }
+        }
+        removeDeletedFiles();
     }
 
     /** Takes over the reference to newActive, which is null until the segment after the full ones has a file. */
@@ -65,41 +113,103 @@ final class SegmentStore {
             }
             toNumber = fullCount;
         }
-        return catalog.findFirst(0, toNumber, range -> range.lastPosition() >= position);
+        // A lost catalog entry must not make the search depend on a segment that is less available than the result.
+        long fromNumber = 0;
+        for (SegmentPrefix prefix : List.of(deleted, sealed)) {
+            fromNumber = position > prefix.lastPosition() ? prefix.segmentCount() : fromNumber;
+        }
+        return catalog.findFirst(fromNumber, toNumber, range -> range.lastPosition() >= position);
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
     <T> T readSegment(long number, Function<Segment, T> reader) {
         try (Segment segment = acquireSegment(number)) {
             return reader.apply(segment);
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                evictSegment(number);
+            }
+            throw new HistoryUnavailableException(failure);
+        } catch (CorruptDataException damage) {
+            if (number >= sealed.segmentCount()) {
+                throw damage;
+            }
+            evictSegment(number);
+            if (number >= deleted.segmentCount()) {
+                damagedNumbers.add(number);
+            }
+            throw new HistoryUnavailableException(damage);
         }
     }
 
-    /** Returns the marks that are stored with a segment. */
+    /** Returns the marks that are stored with a segment; none if they are lost, which only makes replies longer. */
     MarkList readMarks(long number) {
-        if (number >= getFullCount()) {
-            return activeMarks;
+        synchronized (this) {
+            if (number >= fullCount) {
+                return activeMarks;
+            }
         }
         var marks = new MarkList();
         try (SharedFile shared = openFile(number, HistoryFormat.MARKS_SUFFIX)) {
             marks.addEncoded(HistoryFormat.readBlock(shared.file, shared.path, 0));
+        } catch (CorruptDataException lost) {
+            return marks;
+        } catch (ArchiveException failure) {
+            if (failure.getKind() != ArchiveException.Kind.MISSING) {
+                throw failure;
+            }
         }
         return marks;
     }
 
-    synchronized void openSnapshotFiles(List<SnapshotFile> files) {
+    /** Opens a file of a segment on disk, or in the archive if the segment is deleted. */
+    SharedFile openFile(long number, String suffix) {
+        String name = HistoryFormat.getFileName(number, suffix);
+        SharedFile shared = number < deleted.segmentCount() ? null : directory.openIfPresent(name);
+        if (shared != null) {
+            return shared;
+        }
+        // The segment may have been deleted since the first check.
+        if (number >= deleted.segmentCount()) {
+            throw new CorruptDataException("history file=" + directory.getPath(name) + " is missing");
+        }
+        if (archive == null || archiveCache == null) {
+            throw new CorruptDataException(
+                    "history file=" + name + " is only in the archive, but archive_url is not set");
+        }
+        String key = archive.getKey(number, suffix);
+        return new SharedFile(archiveCache.open(key), key);
+    }
+
+    /** Adds the files from the segment after omitted on, and one that tells their receiver what was omitted. */
+    synchronized void openSnapshotFiles(SegmentPrefix omitted, List<SnapshotFile> files) {
+        DiskFile base = directory.createUnnamed().file;
+        var encoded = new ByteWriter();
+        omitted.encode(encoded);
+        files.add(new SnapshotFile(BASE_FILE_NAME, base, HistoryFormat.writeBlock(base, 0, encoded), false));
         addSnapshotFile(SegmentCatalog.FILE_NAME, false, files);
-        for (long number = 0; number < fullCount; number++) {
-            boolean isSealed = number < sealed.segmentCount();
-            addSnapshotFile(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX), isSealed, files);
+        for (long number = omitted.segmentCount(); number < fullCount; number++) {
+            addSnapshotFile(
+                    HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
+                    number < sealed.segmentCount(),
+                    files);
             addSnapshotFile(HistoryFormat.getFileName(number, HistoryFormat.MARKS_SUFFIX), false, files);
         }
-        Segment last = active;
         String name = HistoryFormat.getFileName(fullCount, HistoryFormat.SEGMENT_SUFFIX);
-        if (last != null && last.index().getBlockCount() > 0) {
+        if (active != null && active.index().getBlockCount() > 0) {
             // The file's size may include a part of a write in progress.
             files.add(new SnapshotFile(
-                    name, directory.openOrCreate(name).file, last.index().getEndOffset(), false));
+                    name, directory.openOrCreate(name).file, active.index().getEndOffset(), false));
+        }
+    }
+
+    /** Removes the local files of the last deleted segment, once the journal has its deletion. */
+    void removeDeletedFiles() {
+        long number = deleted.segmentCount() - 1;
+        if (number >= 0) {
+            HistoryFormat.SUFFIXES.forEach(suffix -> directory.delete(HistoryFormat.getFileName(number, suffix)));
+            directory.syncEntries();
+            evictSegment(number);
         }
     }
 
@@ -122,12 +232,8 @@ final class SegmentStore {
         }
     }
 
-    private synchronized long getFullCount() {
-        return fullCount;
-    }
-
     private void addSnapshotFile(String name, boolean isCanonical, List<SnapshotFile> files) {
-        // A missing file becomes an empty one, which fails the receiver's verification.
+        // A missing segment becomes an empty file, which fails the receiver's verification.
         files.add(SnapshotFile.open(directory.disk, directory.getPath(name), isCanonical));
     }
 
@@ -151,14 +257,5 @@ final class SegmentStore {
             }
         }
         return opened;
-    }
-
-    private SharedFile openFile(long number, String suffix) {
-        String name = HistoryFormat.getFileName(number, suffix);
-        SharedFile shared = directory.openIfPresent(name);
-        if (shared == null) {
-            throw new CorruptDataException("history file=" + directory.getPath(name) + " is missing");
-        }
-        return shared;
     }
 }

@@ -15,12 +15,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryScrubberTest {
-    private static final int RECORD_COUNT = 1000;
+    private static final int RECORD_COUNT = 3000;
     private static final int RECORD_BYTES = 1000;
     private static final int SEGMENT_BYTES = 64 << 10;
 
     private final List<CorruptDataException> failures = new ArrayList<>();
     private ComponentHarness harness;
+    private History history;
     private HistoryScrubber scrubber;
     private long undecidedPosition;
 
@@ -42,7 +43,8 @@ class HistoryScrubberTest {
         startScrubber(segmentNumber, 100_000, RECORD_COUNT);
         flipBit(HistoryFormat.SEGMENT_SUFFIX, segmentNumber);
         harness.runFor(700 * SECOND);
-        assertThat(failures).singleElement().asString().contains("has an invalid block");
+        assertThat(failures).isEmpty();
+        assertThat(history.store.damagedNumbers).containsExactly((long) segmentNumber);
     }
 
     @Test
@@ -50,7 +52,7 @@ class HistoryScrubberTest {
         undecidedPosition = RECORD_COUNT;
         startScrubber(2, 100_000, RECORD_COUNT);
         harness.runFor(700 * SECOND);
-        assertThat(failures).singleElement().asString().contains("lacks the outcome of position=1000");
+        assertThat(failures).singleElement().asString().contains("lacks the outcome of position=3000");
     }
 
     @Test
@@ -75,7 +77,7 @@ class HistoryScrubberTest {
                 Map.of(
                         "history_segment_bytes", Integer.toString(SEGMENT_BYTES),
                         "history_scrub_bytes_per_second", Integer.toString(bytesPerSecond)));
-        var history = new History(harness.getRuntime(), HistoryModel.DIRECTORY, 0);
+        history = new History(harness.getRuntime(), HistoryModel.DIRECTORY, 0);
         var payload = new byte[RECORD_BYTES];
         for (int position = 1; position <= RECORD_COUNT; position++) {
             long slot = history.reserve(position, 1, payload.length);

@@ -1,0 +1,40 @@
+package com.hexmoor.server.storage.archive;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import org.jspecify.annotations.Nullable;
+
+/** Small archive objects that consist of one checksummed block. Methods block, and throw {@link ArchiveException}. */
+public final class ChecksummedObjects {
+    private ChecksummedObjects() {}
+
+    public static void write(Archive archive, String key, ByteWriter payload) {
+        var block = new ByteWriter(ChecksummedBlock.HEADER_BYTES + payload.getLength());
+        int offset = ChecksummedBlock.begin(block);
+        ChecksummedBlock.seal(block.writeBytes(payload), offset, 0);
+        archive.replace(key, ArchiveContent.of(block.getArray()));
+    }
+
+    /** Returns the payload, or null if the object is missing or damaged. */
+    public static @Nullable ByteReader read(Archive archive, String key) {
+        try {
+            var in = new ByteReader(archive.readAll(key));
+            in.skip(ChecksummedBlock.HEADER_BYTES);
+            ChecksummedBlock.verify(in.getArray(), 0, in.getArray().length, key, 0);
+            return in;
+        } catch (CorruptDataException | MalformedDataException damaged) {
+            return null;
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                return null;
+            }
+            throw failure;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** What the jobs that maintain one history's archive have in common. A failed task is counted, and its job tries again. */
+final class ArchiveContext {
+    private static final long LOG_INTERVAL_NANOS = 60_000_000_000L;
+    private static final int POLLS_PER_INTERVAL = 16;
+
+    final NodeRuntime runtime;
+    final String ledgerCode;
+    final History history;
+    final SegmentStore store;
+    final ArchivedHistory archive;
+    final ArchiveReceipts receipts;
+
+    /** The time between uploads of the tail. */
+    final long intervalNanos;
+
+    long failureCount;
+
+    private final int ledger;
+    private long nextLogNanos;
+
+    ArchiveContext(NodeRuntime runtime, int ledger, History history, ArchivedHistory archive) {
+        this.runtime = runtime;
+        this.ledger = ledger;
+        this.history = history;
+        this.archive = archive;
+        ledgerCode = runtime.getCluster().ledgers().get(ledger);
+        store = history.store;
+        receipts = new ArchiveReceipts(archive.objects, runtime.getSelf().id());
+        intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
+    }
+
+    /** Returns 0 on the replica that uploads first. Those of higher rank wait longer before they take over. */
+    int getRank() {
+        List<Integer> nodes = runtime.getCluster().findReplicas(ledger).stream()
+                .map(NodeConfig::index)
+                .toList();
+        return Math.floorMod(nodes.indexOf(runtime.getSelf().index()) - ledger, nodes.size());
+    }
+
+    /** The jitter keeps the replicas from confirming one object at the same time. */
+    long drawPollDeadline() {
+        long pollNanos = intervalNanos / POLLS_PER_INTERVAL;
+        return runtime.getNanoTime() + pollNanos / 2 + runtime.getRandom().nextLong(pollNanos);
+    }
+
+    <T> void compute(
+            BackgroundQueue queue, Function<HistoryScanner, T> task, Consumer<T> onCompleted, Runnable onFailed) {
+        history.scan(queue, task, onCompleted, cause -> {
+            reportFailure("archive_failed", String.valueOf(cause.getMessage()));
+            onFailed.run();
+        });
+    }
+
+    void reportFailure(String event, String cause) {
+        failureCount++;
+        if (runtime.getNanoTime() >= nextLogNanos) {
+            nextLogNanos = runtime.getNanoTime() + LOG_INTERVAL_NANOS;
+            runtime.log(Level.WARNING, event, "ledger", ledgerCode, "cause", cause);
+        }
+    }
+
+    /** Returns whether the archive's copy of an archived local segment is intact, after repairing it. It blocks. */
+    boolean verifyArchivedCopy(long number) {
+        return store.readSegment(number, segment -> {
+            segment.verifyBlocks();
+            return receipts.verify(archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX), segment.shared().file);
+        });
+    }
+
+    /** Uploads the marks of a local segment unless the archive has valid ones. It blocks. */
+    void uploadMarks(long number) {
+        String key = archive.getKey(number, HistoryFormat.MARKS_SUFFIX);
+        ByteReader stored = ChecksummedObjects.read(archive.objects, key);
+        if (stored == null || stored.readCount() == 0) {
+            var marks = new ByteWriter();
+            store.readMarks(number).encode(0, Long.MAX_VALUE, marks);
+            ChecksummedObjects.write(archive.objects, key, marks);
+        }
+    }
+}

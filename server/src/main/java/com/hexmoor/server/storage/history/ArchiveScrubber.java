@@ -1,0 +1,79 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.archive.ArchiveCache;
+import java.lang.System.Logger.Level;
+
+/**
+ * Verifies the archive's copies of a history's segments at the scrub rate. It uploads a damaged one again if the local file
+ * still exists, and otherwise reports it. A pass starts at a random segment.
+ */
+final class ArchiveScrubber {
+    private final ArchiveContext context;
+    private final ScrubSchedule schedule;
+    private final BackgroundQueue queue;
+    private long passSegmentCount;
+    private long remainingCount;
+    private long nextNumber;
+    private long damagedCount;
+
+    ArchiveScrubber(ArchiveContext context, BackgroundQueue queue) {
+        this.context = context;
+        this.queue = queue;
+        schedule = new ScrubSchedule(context.runtime);
+    }
+
+    long getDamagedCount() {
+        return damagedCount;
+    }
+
+    long doWork(long nowNanos) {
+        if (schedule.startStepIfDue(nowNanos)) {
+            if (remainingCount == 0) {
+                passSegmentCount = context.store.archived.segmentCount();
+                remainingCount = passSegmentCount;
+                nextNumber = context.runtime.getRandom().nextLong(Math.max(1, passSegmentCount));
+            }
+            long number = nextNumber;
+            if (remainingCount == 0) {
+                schedule.finishStep(0, true);
+            } else {
+                context.compute(queue, _ -> isIntact(number), this::finishStep, schedule::retryStep);
+            }
+        }
+        return schedule.getDeadlineNanos();
+    }
+
+    private void finishStep(boolean isIntact) {
+        if (!isIntact) {
+            damagedCount++;
+            context.runtime.log(Level.ERROR, "archive_object_damaged", "key", getKey(nextNumber));
+        }
+        nextNumber = (nextNumber + 1) % passSegmentCount;
+        schedule.finishStep(context.history.tail.segmentBytes, --remainingCount == 0);
+    }
+
+    private boolean isIntact(long number) {
+        if (number >= context.store.deleted.segmentCount()) {
+            return context.verifyArchivedCopy(number);
+        }
+        String key = getKey(number);
+        try (Segment segment = Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
+            segment.verifyBlocks();
+            return true;
+        } catch (CorruptDataException damage) {
+            return false;
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    private String getKey(long number) {
+        return context.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX);
+    }
+}

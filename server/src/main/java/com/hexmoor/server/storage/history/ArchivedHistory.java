@@ -1,0 +1,238 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of one ledger in the archive: its segments, and the tails that hold the decided records after them. It needs
+ * no replica. Methods block, and throw {@link ArchiveException} or {@link CorruptDataException}.
+ *
+ * <pre>
+ * ledgers/CODE/history/NUMBER_DIVIDED_BY_4096/NUMBER.segment, .segment.receipt, .marks and .summary
+ * ledgers/CODE/tails/AFTER_POSITION-LAST_POSITION
+ * </pre>
+ */
+public final class ArchivedHistory {
+    private static final int DIRECTORY_SHIFT = 12;
+    private static final int DIGIT_COUNT = 16;
+    private static final int LIST_PAGE_NAMES = 1000;
+    private static final Pattern TAIL_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
+
+    /** An object with the records in (afterPosition, lastPosition], which end with a mark at lastPosition. */
+    record Tail(long afterPosition, long lastPosition) {}
+
+    final Archive objects;
+
+    private final String segmentDirectory;
+    private final String tailDirectory;
+
+    // The state of readRecords.
+    private long segmentCount = -1;
+    private long segmentsEndPosition;
+    private @Nullable Segment segment;
+
+    public ArchivedHistory(Archive objects, String ledgerCode) {
+        this.objects = objects;
+        segmentDirectory = "ledgers/" + ledgerCode + "/history/";
+        tailDirectory = "ledgers/" + ledgerCode + "/tails/";
+    }
+
+    /** Returns null if the cluster has no archive. */
+    public static @Nullable ArchivedHistory open(NodeRuntime runtime, int ledger) {
+        Archive objects = runtime.getArchive();
+        return objects == null
+                ? null
+                : new ArchivedHistory(objects, runtime.getCluster().ledgers().get(ledger));
+    }
+
+    /** Returns the last log cursor through which the archive holds every record of the ledger, with its outcome. */
+    public LogCursor findEnd() {
+        // Tails are deleted after their segments are uploaded, so they are listed first.
+        List<Tail> tails = listTails();
+        findSegments();
+        LogCursor end = LogCursor.START;
+        for (Tail tail : selectChain(tails, segmentsEndPosition)) {
+            ByteReader records = ChecksummedObjects.read(objects, getKey(tail));
+            if (records == null) {
+                break;
+            }
+            var mark = new HistoryRecord();
+            mark.parse(records.getArray(), records.getArray().length - HistoryRecord.MARK_BYTES);
+            end = mark.getCursor();
+        }
+        for (long number = segmentCount - 1; number >= 0 && end.position() == 0; number--) {
+            ByteReader marks = ChecksummedObjects.read(objects, getKey(number, HistoryFormat.MARKS_SUFFIX));
+            for (int remaining = marks == null ? 0 : marks.readCount(); marks != null && remaining > 0; remaining--) {
+                end = LogCursor.decode(marks);
+            }
+        }
+        return end;
+    }
+
+    /**
+     * Appends about maxBytes of the records after afterPosition to out, in the format of {@link History#fetchAfter}, and
+     * returns the position that they reach. They end with through, or with a mark whose checksum is 0. For one thread.
+     *
+     * @param through a cursor that is not after {@link #findEnd()}
+     */
+    public long readRecords(long afterPosition, LogCursor through, int maxBytes, ByteWriter out) {
+        if (segmentCount < 0) {
+            findSegments();
+        }
+        long reachedPosition = afterPosition;
+        if (afterPosition < through.position()) {
+            reachedPosition = afterPosition < segmentsEndPosition
+                    ? copySegmentRecords(afterPosition, through.position(), maxBytes, out)
+                    : copyTailRecords(afterPosition, through.position(), out);
+        }
+        LogCursor mark = reachedPosition < through.position() ? new LogCursor(reachedPosition, 0) : through;
+        HistoryRecord.encodeMark(mark, out);
+        return mark.position();
+    }
+
+    /** Returns the keys of the objects of the segments that end at or before throughPosition. Summaries may be absent. */
+    public List<String> listKeys(long throughPosition) {
+        findSegments();
+        long count = SegmentRange.findFirst(
+                0, segmentCount, this::readRange, range -> range.lastPosition() > throughPosition);
+        var keys = new ArrayList<String>();
+        for (long number = 0; number < count; number++) {
+            for (String suffix : HistoryFormat.SUFFIXES) {
+                keys.add(getKey(number, suffix));
+            }
+            keys.add(getKey(number, HistoryFormat.SEGMENT_SUFFIX) + ArchiveReceipts.RECEIPT_SUFFIX);
+        }
+        return keys;
+    }
+
+    String getKey(long number, String suffix) {
+        return segmentDirectory + HexFormat.of().toHexDigits(number >>> DIRECTORY_SHIFT, 8) + "/"
+                + HistoryFormat.getFileName(number, suffix);
+    }
+
+    String getKey(Tail tail) {
+        return tailDirectory + HexFormat.of().toHexDigits(tail.afterPosition) + "-"
+                + HexFormat.of().toHexDigits(tail.lastPosition);
+    }
+
+    /** Returns the tails by afterPosition and then by lastPosition. They may overlap. */
+    List<Tail> listTails() {
+        return listNames(tailDirectory).stream()
+                .filter(TAIL_NAME.asMatchPredicate())
+                .map(name -> new Tail(parseNumber(name, 0), parseNumber(name, DIGIT_COUNT + 1)))
+                .toList();
+    }
+
+    /** Returns the fewest of the sorted tails that reach furthest from afterPosition without a gap. */
+    static List<Tail> selectChain(List<Tail> tails, long afterPosition) {
+        var chain = new ArrayList<Tail>();
+        long previousEnd = afterPosition;
+        long end = afterPosition;
+        for (Tail tail : tails) {
+            if (tail.afterPosition <= end && tail.lastPosition > end) {
+                if (!chain.isEmpty() && tail.afterPosition <= previousEnd) {
+                    chain.removeLast();
+                } else {
+                    previousEnd = end;
+                }
+                chain.add(tail);
+                end = tail.lastPosition;
+            }
+        }
+        return chain;
+    }
+
+    private void findSegments() {
+        segmentCount = 0;
+        for (String subdirectory : listNames(segmentDirectory).reversed()) {
+            for (String name : segmentCount == 0 ? listNames(segmentDirectory + subdirectory) : List.<String>of()) {
+                segmentCount = name.endsWith(HistoryFormat.SEGMENT_SUFFIX) ? parseNumber(name, 0) + 1 : segmentCount;
+            }
+        }
+        segmentsEndPosition =
+                segmentCount == 0 ? 0 : readRange(segmentCount - 1).lastPosition();
+    }
+
+    private SegmentRange readRange(long number) {
+        String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
+        return SegmentFooter.read(new ArchiveCache(objects, 1 << 10, 2).open(key), key, number)
+                .range();
+    }
+
+    private long copySegmentRecords(long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+        if (segment == null || !segment.contains(afterPosition + 1)) {
+            long number = segment != null && segment.contains(afterPosition)
+                    ? segment.number() + 1
+                    : SegmentRange.findFirst(
+                            0, segmentCount, this::readRange, range -> range.lastPosition() > afterPosition);
+            String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
+            segment = Segment.open(ArchiveCache.openSequential(objects, key), key, number);
+            if (!segment.contains(afterPosition + 1)) {
+                throw new CorruptDataException("archive object " + key + " lacks position=" + (afterPosition + 1));
+            }
+        }
+        var buffer = new ByteWriter();
+        segment.readBlocks(segment.index().findBlock(afterPosition + 1), maxBytes / 2, buffer);
+        var block = new RecordBlock(0);
+        var record = new HistoryRecord();
+        for (var in = new ByteReader().wrap(buffer.getArray(), 0, buffer.getLength()); in.hasRemaining(); ) {
+            Segment.decodeBlock(in, block);
+            for (int index = block.findIndex(afterPosition + 1), end = block.findIndex(throughPosition + 1);
+                    index < end;
+                    index++) {
+                block.loadRecord(index, record);
+                record.encode(out);
+            }
+        }
+        return block.getLastPosition();
+    }
+
+    private long copyTailRecords(long afterPosition, long throughPosition, ByteWriter out) {
+        List<Tail> chain = selectChain(listTails(), afterPosition);
+        ByteReader in = chain.isEmpty() ? null : ChecksummedObjects.read(objects, getKey(chain.getFirst()));
+        if (in == null) {
+            // A running cluster may have replaced the tail with a segment.
+            findSegments();
+            if (afterPosition < segmentsEndPosition) {
+                return copySegmentRecords(afterPosition, throughPosition, 0, out);
+            }
+            throw new CorruptDataException(
+                    "no valid object in " + tailDirectory + " follows position=" + afterPosition);
+        }
+        var record = new HistoryRecord();
+        for (int offset = in.getOffset(); offset < in.getArray().length; ) {
+            offset = record.parse(in.getArray(), offset);
+            if (!record.isMark() && record.position > afterPosition && record.position <= throughPosition) {
+                record.encode(out);
+            }
+        }
+        return record.position;
+    }
+
+    private List<String> listNames(String directory) {
+        var names = new ArrayList<String>();
+        List<String> page;
+        do {
+            page = objects.list(directory, names.isEmpty() ? "" : names.getLast(), LIST_PAGE_NAMES);
+            names.addAll(page);
+        } while (page.size() == LIST_PAGE_NAMES);
+        return names;
+    }
+
+    private static long parseNumber(String name, int offset) {
+        return HexFormat.fromHexDigitsToLong(name, offset, offset + DIGIT_COUNT);
+    }
+}

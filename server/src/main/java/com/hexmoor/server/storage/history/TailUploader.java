@@ -1,0 +1,153 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uploads the decided records that no uploaded segment holds yet, once an interval, so that the archive alone restores a
+ * recent position. Every replica takes rounds, but only the first in rank uploads unless the archive falls behind.
+ */
+final class TailUploader {
+    private static final int MAX_MERGED_BYTES = 256 << 10;
+
+    /** Above this many sealed segments that wait for their upload, the tail would only duplicate them. */
+    private static final int MAX_BACKLOG_SEGMENTS = 2;
+
+    private final ArchiveContext context;
+    private final ArchivedHistory archive;
+    private final SegmentUploader segments;
+    private final BackgroundQueue queue;
+    private final int maxObjectBytes;
+
+    /** The mark that the current round uploads through, once it is decided. */
+    private @Nullable LogCursor target;
+
+    private long targetNanos;
+    private long previousTargetPosition;
+    private long previousTargetNanos;
+    private long nextRoundNanos;
+    private boolean isBusy;
+
+    private long archivedPosition;
+
+    /** The archive holds every record that this replica had at this time. */
+    private long completeNanos;
+
+    TailUploader(ArchiveContext context, SegmentUploader segments, BackgroundQueue queue) {
+        this.context = context;
+        this.segments = segments;
+        this.queue = queue;
+        archive = context.archive;
+        maxObjectBytes = Math.clamp(context.runtime.getMemoryBytes() / 256, 1 << 10, 4 << 20);
+        completeNanos = context.runtime.getNanoTime();
+        nextRoundNanos = completeNanos + context.runtime.getRandom().nextLong(context.intervalNanos);
+    }
+
+    /** Returns an upper bound on the age of the oldest record that the archive lacks. */
+    long getLagNanos(long nowNanos) {
+        return archivedPosition >= context.history.getEndPosition() ? 0 : nowNanos - completeNanos;
+    }
+
+    long doWork(long nowNanos, long decidedPosition) {
+        if (target == null && nowNanos >= nextRoundNanos) {
+            nextRoundNanos = nowNanos + context.intervalNanos + context.getRank() * context.intervalNanos / 4;
+            if (archivedPosition >= context.history.getEndPosition()) {
+                completeNanos = nowNanos;
+            }
+            target = context.history.tail.getMark();
+            targetNanos = nowNanos;
+        }
+        if (target != null && !isBusy && decidedPosition >= target.position()) {
+            startRound(target);
+        }
+        return target == null ? nextRoundNanos : Long.MAX_VALUE;
+    }
+
+    private void startRound(LogCursor through) {
+        isBusy = true;
+        SegmentPrefix uploaded = segments.getUploaded();
+        boolean hasBacklog = context.store.sealed.segmentCount() - uploaded.segmentCount() > MAX_BACKLOG_SEGMENTS;
+        long takeoverPosition = hasBacklog ? -1 : context.getRank() == 0 ? through.position() : previousTargetPosition;
+        int sample = context.runtime.getRandom().nextInt(Integer.MAX_VALUE);
+        context.compute(
+                queue,
+                scanner -> runRound(scanner, uploaded.lastPosition(), through, takeoverPosition, sample),
+                endPosition -> finishRound(endPosition, through.position()),
+                () -> {
+                    isBusy = false;
+                    target = null;
+                    nextRoundNanos = context.drawPollDeadline();
+                });
+    }
+
+    private void finishRound(long endPosition, long targetPosition) {
+        archivedPosition = endPosition;
+        if (endPosition >= previousTargetPosition) {
+            completeNanos = Math.max(completeNanos, endPosition >= targetPosition ? targetNanos : previousTargetNanos);
+        }
+        previousTargetPosition = targetPosition;
+        previousTargetNanos = targetNanos;
+        target = null;
+        isBusy = false;
+    }
+
+    /** Uploads if the archive ends at or before takeoverPosition, and returns where it ends then. */
+    private long runRound(
+            HistoryScanner scanner, long segmentsEndPosition, LogCursor through, long takeoverPosition, int sample) {
+        List<ArchivedHistory.Tail> tails = new ArrayList<>(archive.listTails());
+        List<ArchivedHistory.Tail> chain = ArchivedHistory.selectChain(tails, segmentsEndPosition);
+        long endPosition =
+                chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
+        if (endPosition > takeoverPosition) {
+            return endPosition;
+        }
+        // A quiet ledger keeps its tails for months, so each round scrubs one.
+        int sampleIndex = sample % Math.max(1, chain.size());
+        if (!chain.isEmpty()
+                && ChecksummedObjects.read(archive.objects, archive.getKey(chain.get(sampleIndex))) == null) {
+            archive.objects.delete(archive.getKey(chain.get(sampleIndex)));
+            chain = chain.subList(0, sampleIndex);
+            endPosition =
+                    chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
+        }
+        var added = new ArrayList<ArchivedHistory.Tail>();
+        if (endPosition < through.position()) {
+            boolean mergesLast = !chain.isEmpty()
+                    && archive.objects.getSize(archive.getKey(chain.getLast()))
+                            < Math.min(MAX_MERGED_BYTES, maxObjectBytes / 2);
+            endPosition =
+                    mergesLast ? Math.max(segmentsEndPosition, chain.getLast().afterPosition()) : endPosition;
+            for (;
+                    endPosition < through.position();
+                    endPosition = added.getLast().lastPosition()) {
+                added.add(uploadTail(scanner, endPosition, through));
+            }
+        }
+        tails.removeAll(added);
+        tails.stream()
+                .filter(tail -> isReplaced(tail, added))
+                .forEach(tail -> archive.objects.delete(archive.getKey(tail)));
+        return endPosition;
+    }
+
+    private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
+        var records = new ByteWriter();
+        long lastPosition = HistoryFetches.copyRecords(scanner, afterPosition, through, maxObjectBytes, records);
+        var tail = new ArchivedHistory.Tail(afterPosition, lastPosition);
+        ChecksummedObjects.write(archive.objects, archive.getKey(tail), records);
+        return tail;
+    }
+
+    /** Only a strictly larger object replaces a tail, so two uploaders cannot delete each other's. */
+    private boolean isReplaced(ArchivedHistory.Tail tail, List<ArchivedHistory.Tail> added) {
+        return tail.lastPosition() <= context.store.archived.lastPosition()
+                || added.stream()
+                        .anyMatch(other -> other.afterPosition() <= tail.afterPosition()
+                                && other.lastPosition() >= tail.lastPosition());
+    }
+}

@@ -1,0 +1,91 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** On a healed cluster: requires the archive alone to hold every ledger's part of the published order. */
+final class ArchiveCheck {
+    private static final long TIMEOUT_NANOS = 60 * SECOND;
+    private static final long POLL_INTERVAL_NANOS = 200 * MILLISECOND;
+    private static final String PROMISE = "the archive holds the whole history";
+
+    private record Item(long position, boolean isApplied) {}
+
+    private final SimulationContext context;
+    private final Supervisor supervisor;
+
+    ArchiveCheck(SimulationContext context, Supervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+    }
+
+    void requireHistories(List<LogEntry> log) {
+        for (LogEvent event : context.getCluster().getLogEvents()) {
+            PromiseViolation.require(
+                    !event.name().equals("archive_conflict")
+                            || supervisor.isDamaged(context.getCluster().getMachine(event.nodeIndex())),
+                    "sealed segments are equal on all replicas",
+                    event::toString);
+        }
+        long deadlineNanos = context.getScheduler().getNowNanos() + TIMEOUT_NANOS;
+        for (int ledger = 0; ledger < context.getLedgers().getCodes().size(); ledger++) {
+            for (String problem = compareHistory(ledger, log); problem != null; problem = compareHistory(ledger, log)) {
+                if (context.getScheduler().getNowNanos() > deadlineNanos) {
+                    throw context.createViolation(PROMISE, problem);
+                }
+                context.getScheduler().runFor(POLL_INTERVAL_NANOS);
+            }
+        }
+    }
+
+    /** Returns why the archive is not complete yet, or null. Wrong records are a violation at once. */
+    private @Nullable String compareHistory(int ledger, List<LogEntry> log) {
+        var archived = new ArchivedHistory(
+                context.getCluster().getArchive(), context.getLedgers().getCode(ledger));
+        var records = new ByteWriter();
+        try {
+            LogCursor end = archived.findEnd();
+            if (end.position() < log.size()) {
+                return "ledger=" + ledger + " ends at position=" + end.position() + " of " + log.size();
+            }
+            for (long position = 0; position < log.size(); ) {
+                position = archived.readRecords(position, new LogCursor(log.size(), 0), 1 << 12, records);
+            }
+        } catch (ArchiveException | CorruptDataException unrepaired) {
+            return unrepaired.getMessage();
+        }
+        var actual = new ArrayList<Item>();
+        var record = new HistoryRecord();
+        for (int offset = 0; offset < records.getLength(); ) {
+            offset = record.parse(records.getArray(), offset);
+            if (!record.isMark()) {
+                actual.add(new Item(record.position, record.outcome == Outcome.COMMITTED));
+            }
+        }
+        List<Item> expected = log.stream()
+                .filter(entry -> entry.operation() instanceof LedgerCreation creation
+                        ? creation.ledger().equals(context.getLedgers().getCode(ledger))
+                        : context.findParticipants(entry.submittedOperation()).contains(ledger))
+                .map(entry -> new Item(
+                        entry.position(),
+                        entry.result().isCommitted() && !entry.result().duplicate()))
+                .toList();
+        PromiseViolation.requireEqual(expected, actual, PROMISE, () -> "ledger=" + ledger);
+        return null;
+    }
+}
