@@ -42,12 +42,13 @@ final class Evaluator extends Exchange {
     private final List<Chain> watchedChains = new ArrayList<>();
 
     private final Consumer<PendingOperation> onRead = this::updateOperation;
+    private final RecordPrefetcher prefetcher = new RecordPrefetcher(table, this);
     private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter expandedReads = new ByteWriter();
     private long linkCount;
     private boolean hasDiscardedLinks;
-    private boolean hasRefusedLinks;
+    private boolean hasIncompleteChains;
     private long nextRescanNanos;
 
     // The origin of the results that are being applied.
@@ -79,10 +80,10 @@ final class Evaluator extends Exchange {
         discarded.acceptsLinks = false;
     }
 
-    /** Returns true once, if links were refused for lack of memory and the replicas should now publish them again. */
+    /** Returns true once, if chains lack links or outcomes and the replicas should now publish them again. */
     boolean pollRestartRequest() {
-        boolean isDue = hasRefusedLinks && linkCount <= maxLinkCount / 4;
-        hasRefusedLinks &= !isDue;
+        boolean isDue = hasIncompleteChains && linkCount <= maxLinkCount / 4;
+        hasIncompleteChains &= !isDue;
         return isDue;
     }
 
@@ -105,6 +106,9 @@ final class Evaluator extends Exchange {
     void evictExpired() {
         removeDiscardedLinks();
         super.evictExpired();
+        // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it knows.
+        hasIncompleteChains |= table.listOperations().stream()
+                .anyMatch(operation -> !table.isInWindow(operation.position) && operation.getShape() == 0);
     }
 
     @Override
@@ -122,11 +126,6 @@ final class Evaluator extends Exchange {
         if (source != Source.LEAF) {
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
         }
-    }
-
-    @Override
-    public void onPassed(long position, int participantIndex, long tightestRead) {
-        onMerged(position, ~(1 << participantIndex), tightestRead);
     }
 
     @Override
@@ -212,7 +211,7 @@ final class Evaluator extends Exchange {
     private void applyResults(ByteReader results, Source resultSource, ChainSet resultChains) {
         source = resultSource;
         chains = resultChains;
-        ResultStream.decode(results, this);
+        prefetcher.decodeRecords(results);
         // This zone shares what its own chains decide.
         source = Source.REPLICA;
         advanceChains();
@@ -276,7 +275,7 @@ final class Evaluator extends Exchange {
             removeDiscardedLinks();
         }
         chains.acceptsLinks = linkCount < maxLinkCount;
-        hasRefusedLinks |= !chains.acceptsLinks;
+        hasIncompleteChains |= !chains.acceptsLinks;
         return chains.acceptsLinks;
     }
 

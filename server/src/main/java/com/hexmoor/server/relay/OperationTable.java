@@ -20,6 +20,10 @@ final class OperationTable {
     /** More positions than are normally in flight, and few enough for the processor's cache. */
     private static final int MAX_SLOTS = 1 << 18;
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
+    private final @Nullable PendingOperation[] prefetched = new PendingOperation[RecordPrefetcher.GROUP_SIZE];
     private final short[] outcomes;
     private final long maxBytes;
 
@@ -82,6 +86,22 @@ final class OperationTable {
             return operation;
         }
         return overflow.isEmpty() ? null : overflow.get(position);
+    }
+
+    /** Loads the operations at the first count positions into the processor's cache. */
+    void prefetchOperations(long[] positions, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            prefetched[index] = slots[getSlot(positions[index])];
+            sum += outcomes[(int) positions[index] & (outcomes.length - 1)];
+        }
+        for (int index = 0; index < count; index++) {
+            PendingOperation operation = prefetched[index];
+            if (operation != null) {
+                sum += operation.loadLines();
+            }
+        }
+        prefetchSum += sum;
     }
 
     PendingOperation getOrCreateOperation(long position) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -86,6 +87,11 @@ final class PendingOperation extends ReadSet {
         long[] masks = Objects.requireNonNull(rankMasks);
         BitSet.valueOf(Arrays.copyOfRange(masks, 2 * participantIndex, 2 * participantIndex + 2)).stream()
                 .forEach(rank -> out.writeByte(rank).writeSignedVarint(LegRead.PASSED));
+    }
+
+    /** Reads from each cache line of the operation and its arrays. */
+    long loadLines() {
+        return getShape() + tightestRead + ledgers.length + (rankMasks == null ? 0 : rankMasks[rankMasks.length - 1]);
     }
 
     /** Notes that ledger has published reads. */

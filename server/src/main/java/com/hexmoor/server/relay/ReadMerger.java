@@ -35,9 +35,8 @@ final class ReadMerger extends Exchange {
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-        // A chain may name the operation although the root has decided and forgotten it.
-        forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
         if (!isFinal(position)) {
+            forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
             PendingOperation operation = table.findOperation(position);
             if (operation != null && operation.ledgers.length > 1) {
                 feeds.forwardOutcome(operation, outcome);
