@@ -25,7 +25,7 @@ public final class ChunkCache {
     }
 
     public void addCopy(ChunkCopy copy) {
-        addCopy(ChunkId.computeFrom(copy.chunk()), copy);
+        addCopy(copy.computeId(), copy);
     }
 
     void addCopy(ChunkId id, ChunkCopy copy) {

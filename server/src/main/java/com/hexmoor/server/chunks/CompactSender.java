@@ -17,6 +17,7 @@ public final class CompactSender {
     private final NodeRuntime runtime;
     private final ChunkCache cache;
     private final ByteWriter out = new ByteWriter();
+    private final ByteWriter lengthField = new ByteWriter(16);
     private long omittedBytes;
 
     public CompactSender(NodeRuntime runtime, ChunkCache cache) {
@@ -37,7 +38,15 @@ public final class CompactSender {
             for (Batch.Chunk chunk : batch.chunks()) {
                 ChunkId id = ChunkId.computeFrom(chunk);
                 if (wasSentTo(link.getPeer(), id)) {
-                    writeLiteral(bytes, literalOffset, chunk.offset());
+                    // The byte count is omitted too, because a relay's copy may be shorter.
+                    writeLiteral(
+                            bytes,
+                            literalOffset,
+                            chunk.offset()
+                                    - lengthField
+                                            .clear()
+                                            .writeVarint(chunk.length())
+                                            .getLength());
                     id.encode(out);
                     literalOffset = chunk.offset() + chunk.length();
                     omittedBytes += chunk.length();

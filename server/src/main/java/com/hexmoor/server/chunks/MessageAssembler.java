@@ -7,6 +7,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class MessageAssembler {
 
     private final Set<Link> closedLinks = new HashSet<>();
     private final ByteWriter out = new ByteWriter();
+    private BitSet requiredLedgers = new BitSet();
     private long fetchedCount;
 
     public MessageAssembler(NodeRuntime runtime, ChunkCache cache, BiConsumer<Link, ByteReader> receiver) {
@@ -50,6 +52,14 @@ public final class MessageAssembler {
                 "hexmoor_chunk_fetches_total",
                 "Chunks that did not arrive from their gateway in time.",
                 () -> fetchedCount);
+    }
+
+    /** From now on, delivers only batches that have every record of ledgers, which must not change. */
+    public void requireLedgers(BitSet ledgers) {
+        if (!ledgers.equals(requiredLedgers)) {
+            requiredLedgers = ledgers;
+            queues.values().forEach(queue -> queue.forEach(message -> message.dropCopiesWithout(ledgers)));
+        }
     }
 
     /** Handles any message of the node, from its type on. */
@@ -106,12 +116,15 @@ public final class MessageAssembler {
     }
 
     private void onCopy(ChunkCopy copy) {
-        ChunkId id = ChunkId.computeFrom(copy.chunk());
+        if (copy.omittedLedgers().intersects(requiredLedgers)) {
+            return;
+        }
+        ChunkId id = copy.computeId();
         boolean isUsed = false;
         for (ArrayDeque<PartialMessage> queue : queues.values()) {
             for (PartialMessage message : queue) {
                 if (message.isMissing(id)) {
-                    message.addChunk(id, copy.chunk());
+                    message.addChunk(id, copy);
                     isUsed = true;
                 }
             }
@@ -135,8 +148,8 @@ public final class MessageAssembler {
         PartialMessage message = PartialMessage.decodeCompact(in, runtime.getNanoTime());
         for (ChunkId id : message.findMissingIds()) {
             ChunkCache.Entry entry = retainsUsedChunks ? cache.findEntry(id) : cache.removeEntry(id);
-            if (entry != null) {
-                message.addChunk(id, entry.copy().chunk());
+            if (entry != null && !entry.copy().omittedLedgers().intersects(requiredLedgers)) {
+                message.addChunk(id, entry.copy());
             }
         }
         addMessage(link, message);

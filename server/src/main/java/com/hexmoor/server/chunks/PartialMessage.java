@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.wire.Batch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -12,14 +13,16 @@ import java.util.Objects;
 
 /** A received message, and the chunks found so far of those that its sender omitted. */
 final class PartialMessage {
+    private static final int MAX_VARINT_BYTES = 10;
+
     final long receivedNanos;
     boolean isFetching;
 
-    /** One more than ids; the records of a chunk belong between two literals. */
+    /** One more than ids; the byte count and the records of a chunk belong between two literals. */
     private final List<ByteReader> literals = new ArrayList<>();
 
     private final List<ChunkId> ids = new ArrayList<>();
-    private final Map<ChunkId, Batch.Chunk> chunks = new HashMap<>();
+    private final Map<ChunkId, ChunkCopy> chunks = new HashMap<>();
 
     private long byteCount;
 
@@ -55,10 +58,17 @@ final class PartialMessage {
         return chunks.keySet().containsAll(ids);
     }
 
-    void addChunk(ChunkId id, Batch.Chunk chunk) {
-        if (chunks.put(id, chunk) == null) {
-            byteCount += (long) chunk.length() * Collections.frequency(ids, id);
+    void addChunk(ChunkId id, ChunkCopy copy) {
+        if (chunks.putIfAbsent(id, copy) == null) {
+            byteCount += (long) copy.chunk().length() * Collections.frequency(ids, id);
         }
+    }
+
+    /** Drops the copies that may lack records of ledgers, so that they are fetched. */
+    void dropCopiesWithout(BitSet ledgers) {
+        boolean hasDropped =
+                chunks.values().removeIf(copy -> copy.omittedLedgers().intersects(ledgers));
+        isFetching &= !hasDropped;
     }
 
     /** Returns the size of the parts that are present. */
@@ -71,13 +81,13 @@ final class PartialMessage {
         if (ids.isEmpty()) {
             return literals.getFirst();
         }
-        var out = new ByteWriter(Math.toIntExact(byteCount));
+        var out = new ByteWriter(Math.toIntExact(byteCount + (long) ids.size() * MAX_VARINT_BYTES));
         for (int index = 0; index < literals.size(); index++) {
             ByteReader literal = literals.get(index);
             out.writeBytes(literal.getArray(), literal.getOffset(), literal.getRemaining());
             if (index < ids.size()) {
                 Batch.Chunk chunk = getChunk(ids.get(index));
-                out.writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
+                out.writeVarint(chunk.length()).writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
             }
         }
         return new ByteReader().wrap(out.getArray(), 0, out.getLength());
@@ -89,6 +99,6 @@ final class PartialMessage {
     }
 
     private Batch.Chunk getChunk(ChunkId id) {
-        return Objects.requireNonNull(chunks.get(id));
+        return Objects.requireNonNull(chunks.get(id)).chunk();
     }
 }

@@ -83,7 +83,11 @@ public final class GatewayNode implements Node {
         }
         switch (type) {
             case MessageType.RESULTS -> events.handleResults(message);
-            case MessageType.HEALTH -> relayViews.onHealth(link, RelayHealth.decode(message));
+            case MessageType.HEALTH -> {
+                RelayHealth health = RelayHealth.decode(message);
+                relayViews.onHealth(link, health);
+                sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
+            }
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 // Only replicas use the ledger and the send time.

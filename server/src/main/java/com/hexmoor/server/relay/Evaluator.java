@@ -106,7 +106,8 @@ final class Evaluator extends Exchange {
     void evictExpired() {
         removeDiscardedLinks();
         super.evictExpired();
-        // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it knows.
+        // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it
+        // knows.
         hasIncompleteChains |= table.listOperations().stream()
                 .anyMatch(operation -> !table.isInWindow(operation.position) && operation.getShape() == 0);
     }

@@ -48,7 +48,8 @@ final class FeedServer {
         feeds = new Feeds(limits.queuedBytes() / 16);
         role = createRole(context, feeds, start.position());
         exchange = role.getExchange();
-        peers = new LedgerPeers(context.runtime(), feeds, role, () -> receivedCursor.position());
+        peers = new LedgerPeers(
+                context.runtime(), feeds, role, () -> receivedCursor.position(), context.assembler()::requireLedgers);
         balances = new BalanceRouter(context.gateways(), peers::findReader, limits);
         sender = new FeedSender(context, peers, window, balances);
     }

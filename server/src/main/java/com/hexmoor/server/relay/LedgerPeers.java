@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class LedgerPeers {
     private final Feeds feeds;
     private final TreeRole role;
     private final LongSupplier getReceivedPosition;
+    private final Consumer<BitSet> onServedLedgersChanged;
     private final Map<Link, LedgerPeer> nodes = new LinkedHashMap<>();
 
     /** By served ledger. */
@@ -38,7 +40,13 @@ final class LedgerPeers {
 
     private int lastReplicaNumber = FeedProtocol.NO_SUBJECT;
 
-    LedgerPeers(NodeRuntime runtime, Feeds feeds, TreeRole role, LongSupplier getReceivedPosition) {
+    LedgerPeers(
+            NodeRuntime runtime,
+            Feeds feeds,
+            TreeRole role,
+            LongSupplier getReceivedPosition,
+            Consumer<BitSet> onServedLedgersChanged) {
+        this.onServedLedgersChanged = onServedLedgersChanged;
         this.runtime = runtime;
         this.feeds = feeds;
         this.role = role;
@@ -157,5 +165,6 @@ final class LedgerPeers {
     private void setServed(int ledger, boolean isServed) {
         servedLedgers = (BitSet) servedLedgers.clone();
         servedLedgers.set(ledger, isServed);
+        onServedLedgersChanged.accept(servedLedgers);
     }
 }

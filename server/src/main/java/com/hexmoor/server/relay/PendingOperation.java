@@ -1,6 +1,5 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.runtime.Link;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;

@@ -1,9 +1,10 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.Arrays;
+
 /**
  * Passes records to the evaluator in groups, after loading their operations in a short loop. Each record names an operation
  * that has left the processor's cache, and only such a loop lets the misses overlap. Only the records of chains
@@ -14,7 +15,6 @@ final class RecordPrefetcher implements ResultStream.Handler {
 
     private enum Kind {
         OUTCOME,
-        PASSED,
         MERGED,
         READS,
         CHAIN_LINK
@@ -134,7 +134,15 @@ final class RecordPrefetcher implements ResultStream.Handler {
                 case MERGED -> target.onMerged(position, record.pendingParticipants, record.tightestRead);
                 case READS -> target.onReads(position, record.ledger, bytes, record.offset, record.length);
                 case CHAIN_LINK ->
-                    target.onChainLink(position, record.account, record.delta, record.amount, record.rank, record.code, record.minimum, record.maximum);
+                    target.onChainLink(
+                            position,
+                            record.account,
+                            record.delta,
+                            record.amount,
+                            record.rank,
+                            record.code,
+                            record.minimum,
+                            record.maximum);
             }
         }
         count = 0;

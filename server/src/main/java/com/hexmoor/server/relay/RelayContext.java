@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -7,17 +8,19 @@ import com.hexmoor.server.runtime.PeerLinks;
 /** The parts of a relay that outlive a {@link FeedServer}. */
 record RelayContext(
         NodeRuntime runtime,
+        MessageAssembler assembler,
         RelayLimits limits,
         TickPolicy ticks,
         StageTimes stages,
         Gateways gateways,
         PeerLinks rootLinks,
         BackgroundQueue slicer) {
-    static RelayContext createFrom(NodeRuntime runtime) {
+    static RelayContext createFrom(NodeRuntime runtime, MessageAssembler assembler) {
         RelayLimits limits = RelayLimits.computeFrom(runtime);
         var ticks = new TickPolicy(runtime.getCluster());
         return new RelayContext(
                 runtime,
+                assembler,
                 limits,
                 ticks,
                 new StageTimes(runtime, ticks),

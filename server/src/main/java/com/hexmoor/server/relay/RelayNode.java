@@ -37,10 +37,10 @@ public final class RelayNode implements Node {
 
     public RelayNode(NodeRuntime runtime) {
         this.runtime = runtime;
-        context = RelayContext.createFrom(runtime);
+        assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
+        context = RelayContext.createFrom(runtime, assembler);
         gateways = context.gateways();
         log = new LogSubscription(runtime);
-        assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
         server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric(

@@ -59,6 +59,7 @@ public final class SequencerClient {
     private final PeerLinks peerLinks;
     private final List<NodeConfig> sequencers;
     private final @Nullable Link[] helloLinks;
+    private final ChunkCopier copier;
     private final ChunkQueue chunks;
     private final TokenCache tokens;
     private final ReadIndexRequests reads = new ReadIndexRequests();
@@ -77,7 +78,8 @@ public final class SequencerClient {
         this.runtime = runtime;
         this.session = session;
         this.listener = listener;
-        chunks = new ChunkQueue(session, new ChunkCopier(runtime, peerLinks));
+        copier = new ChunkCopier(runtime, peerLinks);
+        chunks = new ChunkQueue(session, copier);
         tokens = new TokenCache(listener::onTokenTableChanged);
         this.peerLinks = peerLinks;
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
@@ -87,6 +89,10 @@ public final class SequencerClient {
     /** Returns whether a node's message whose first byte is type belongs to this class. */
     public static boolean isOwnMessage(int type) {
         return type >= GatewayProtocol.FIRST_TYPE && type <= MessageType.LAST_SEQUENCER_TYPE;
+    }
+
+    public ChunkCopier getCopier() {
+        return copier;
     }
 
     /** Returns whether a leader has been heard from recently. It is false during an election after a crash. */

@@ -86,18 +86,37 @@ public final class Slice {
 
     /** Visits each record of batch after storing its ledgers in participants. */
     public static void visitRecords(Batch batch, int[] participants, RecordVisitor visitor) {
-        var in = new ByteReader();
         long position = batch.start().position();
         for (Batch.Chunk chunk : batch.chunks()) {
-            in.wrap(chunk.bytes(), chunk.offset(), chunk.length());
-            while (in.hasRemaining()) {
-                int offset = in.getOffset();
-                int end = in.readCount() + in.getOffset();
-                in.readVarint();
+            visitRecords(chunk, position, participants, visitor);
+            position += chunk.operationCount();
+        }
+    }
+
+    /**
+     * Visits the records of a chunk that follows startPosition. A relay's copy of a chunk may end early, and may have
+     * gaps: a record length of 0, and then the varint count of the records omitted.
+     */
+    public static void visitRecords(Batch.Chunk chunk, long startPosition, int[] participants, RecordVisitor visitor) {
+        ByteReader in = new ByteReader(chunk.bytes()).wrap(chunk.bytes(), chunk.offset(), chunk.length());
+        for (long position = startPosition; in.hasRemaining(); ) {
+            int offset = in.getOffset();
+            int length = in.readCount();
+            int end = length + in.getOffset();
+            long principalOrGap = in.readVarint();
+            if (length == 0) {
+                position += principalOrGap;
+            } else {
                 int participantCount = OperationCodec.decodeParticipants(in, participants);
                 in.skip(end - in.getOffset());
                 visitor.visitRecord(++position, chunk.bytes(), offset, end - offset, participantCount);
             }
+        }
+    }
+
+    public static void writeGap(ByteWriter records, long omittedCount) {
+        if (omittedCount > 0) {
+            records.writeByte(0).writeVarint(omittedCount);
         }
     }
 }

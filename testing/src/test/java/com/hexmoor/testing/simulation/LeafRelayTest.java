@@ -4,10 +4,15 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** With two leaves a zone, the USD nodes prefer relay-3 to relay-5, and the EUR nodes relay-6 to relay-8. */
@@ -86,6 +91,54 @@ class LeafRelayTest {
         }
     }
 
+    @Test
+    void readsAcrossLeavesAgreeOnAPositionWhileTheLogAdvances() {
+        var cluster = startWithTwoLeaves();
+        // The two parts of a read reach their leaves several batches apart.
+        for (String leaf : List.of("relay-6", "relay-7", "relay-8")) {
+            cluster.context
+                    .getCluster()
+                    .getNetwork()
+                    .setExtraLatencyNanos(cluster.getMachine(leaf).getConfig().index(), 2 * MILLISECOND);
+        }
+        long account = AccountUniverse.PROBE_ACCOUNTS.getFirst();
+        var read = new Request.ReadBalances(
+                Request.LATEST, List.of(new Request.AccountKey(0, account), new Request.AccountKey(1, account)));
+        var replies = new ArrayList<@Nullable Reply>();
+        for (int step = 0; step < 2000; step++) {
+            cluster.submitTransfers(1);
+            if (step >= 200 && step < 1200 && step % 10 == 0) {
+                cluster.workload.getAdmin().sendRequest(read, replies::add);
+            }
+            cluster.context.getScheduler().runFor(MILLISECOND / 2);
+        }
+        assertThat(replies).hasSize(100).allMatch(Reply.Balances.class::isInstance);
+        assertThat(sumMetric(cluster, "gateway-0", "hexmoor_gateway_read_hedges_total"))
+                .isLessThan(30);
+    }
+
+    /** Until a substitute reports its new ledger, the gateway's copies for it lack that ledger's records. */
+    @Test
+    void substituteLeafFetchesTheChunksWhoseCopiesAreIncomplete() {
+        var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0", "chunk_copy_min_bytes", "1"));
+        cluster.getMachine("relay-3").pause();
+        double earlierFetchCount = sumMetric(cluster, "relay-6", "hexmoor_chunk_fetches_total");
+        for (int step = 0; step < 4000; step++) {
+            Transfer transfer =
+                    cluster.workload.getGenerator().createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS);
+            cluster.workload.submitOperations(cluster.workload.getAdmin(), List.of(transfer));
+            cluster.context.getScheduler().runFor(MILLISECOND);
+        }
+        cluster.requireFinished(50 * MILLISECOND);
+        cluster.context.getScheduler().runFor(100 * MILLISECOND);
+        assertThat(sumMetric(cluster, "relay-6", "hexmoor_chunk_fetches_total") - earlierFetchCount)
+                .isBetween(1.0, 50.0);
+        assertThat(cluster.getMachine("ledger-usd-0").getStatus().replicas())
+                .isEqualTo(cluster.getMachine("ledger-usd-1").getStatus().replicas());
+        assertThat(sumMetric(cluster, "ledger-usd-0", "hexmoor_replica_rebuilds_total"))
+                .isZero();
+    }
+
     private static StartedCluster startWithTwoLeaves() {
         var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0"));
         // A node that started before its preferred leaf returns to it when its link closes.
@@ -101,6 +154,10 @@ class LeafRelayTest {
     }
 
     private static double countLinks(StartedCluster cluster, String leafId) {
-        return cluster.getMachine(leafId).getRunningProcess().sumMetric("hexmoor_relay_leaf_links");
+        return sumMetric(cluster, leafId, "hexmoor_relay_leaf_links");
+    }
+
+    private static double sumMetric(StartedCluster cluster, String nodeId, String name) {
+        return cluster.getMachine(nodeId).getRunningProcess().sumMetric(name);
     }
 }

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -28,6 +29,10 @@ final class StartedCluster {
     }
 
     StartedCluster(int leafRelaysPerZone, Map<String, String> settings) {
+        this(leafRelaysPerZone, settings, Link.MAX_MESSAGE_BYTES);
+    }
+
+    StartedCluster(int leafRelaysPerZone, Map<String, String> settings, int maxMessageBytes) {
         var cluster = new SimulatedCluster(
                 1,
                 new Topology(LEDGERS, 2, 1, 0, leafRelaysPerZone)
@@ -35,6 +40,7 @@ final class StartedCluster {
                                 new UUID(0, 1),
                                 TokenSecrets.hashSecret(ClusterGenerator.ADMIN_TOKEN),
                                 new Settings(settings)));
+        cluster.getNetwork().setMaxMessageBytes(maxMessageBytes);
         context = new SimulationContext(cluster, Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(1)));
         workload = new Workload(context);
         var supervisor = new Supervisor(context);
