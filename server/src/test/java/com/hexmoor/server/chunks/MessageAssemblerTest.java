@@ -154,7 +154,7 @@ class MessageAssemblerTest {
     void aQueueOverItsByteLimitClosesTheLink() {
         channel.sendBatch(copy);
         channel.deliverSenderMessages();
-        var large = new byte[33 << 20];
+        var large = new byte[3 << 20];
         channel.assembler.onMessage(channel.toSender, new ByteReader(large));
         assertThat(channel.toSender.isOpen()).isTrue();
 
