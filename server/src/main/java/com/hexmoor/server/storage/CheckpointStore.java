@@ -10,6 +10,7 @@ import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,16 @@ public final class CheckpointStore {
         return metadata;
     }
 
-    /** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
+    /** Returns the number of accounts in the newest full checkpoint, which it reads. */
+public int countAccounts() {
+ var count = new MutableInteger();
+ listCommittedFiles().reversed().stream().filter(name -> name.endsWith(FULL_SUFFIX)).findFirst().ifPresent(name -> {
+  try (DiskFile file = disk.open(directory + "/" + name)) { readFile(file, directory + "/" + name, parseSequence(name), (_, _, _, _) -> count.increment()); }
+ });
+ return count.get();
+}
+
+/** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
     public boolean needsFullCheckpoint() {
         return incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }
