@@ -6,6 +6,7 @@ import com.hexmoor.cli.cluster.ClusterCommand;
 import com.hexmoor.cli.cluster.InitCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
+import com.hexmoor.cli.cluster.RestoreCommand;
 import com.hexmoor.cli.cluster.RotateKeysCommand;
 import com.hexmoor.cli.cluster.StatusCommand;
 import com.hexmoor.cli.command.BalanceCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
+            RestoreCommand.class,
             ReplaceCommand.class,
             RotateKeysCommand.class,
             NodeCommand.class,

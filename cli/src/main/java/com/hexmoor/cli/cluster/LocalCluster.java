@@ -50,25 +50,32 @@ public final class LocalCluster {
             var files = new ClusterFiles(Files.createDirectories(directory).toRealPath());
             Settings settings = addDefaultArchive(files, chosenSettings);
             ClusterConfig shape = topology.createCluster(new UUID(0, 0), "", settings);
-            int port = PortAllocator.claimPorts(
-                    shape.nodes().stream()
-                            .mapToInt(node -> node.getPorts().size())
-                            .sum(),
-                    files.directory());
-            List<NodeConfig> placed = new ArrayList<>();
-            for (NodeConfig node : shape.nodes()) {
-                placed.add(node.withAddress(node.host(), port));
-                port += node.getPorts().size();
-            }
+            List<NodeConfig> placed = assignFreePorts(shape.nodes(), files);
             return new LocalCluster(
                     files,
                     ClusterInitializer.initialize(
                             files,
-                            (clusterId, tokenHash) -> new ClusterConfig(
-                                    clusterId, shape.ledgers(), List.copyOf(placed), tokenHash, settings)));
+                            (clusterId, tokenHash) ->
+                                    new ClusterConfig(clusterId, shape.ledgers(), placed, tokenHash, settings)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static List<NodeConfig> assignFreePorts(List<NodeConfig> nodes, ClusterFiles files) {
+        int port;
+        try {
+            port = PortAllocator.claimPorts(
+                    nodes.stream().mapToInt(node -> node.getPorts().size()).sum(), files.directory());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<NodeConfig> placed = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            placed.add(node.withAddress(node.host(), port));
+            port += node.getPorts().size();
+        }
+        return placed;
     }
 
     public static LocalCluster open(Path directory) {

@@ -308,4 +308,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     public void registerMetric(String name, String help, DoubleSupplier value, String... labels) {
         metrics.register(name, help, value, labels);
     }
+
+    @Override
+    public void removeMetrics(String label, String value) {
+        metrics.remove(label, value);
+    }
 }

@@ -38,17 +38,24 @@ public final class ClusterToml {
     /** Returns the validated content of file, or throws an exception that names the file and the cause. */
     public static ClusterConfig read(Path file) {
         try {
-            ClusterConfig cluster = parse(new TomlMapper().readTree(Files.readString(file)));
+            return parse(Files.readString(file), file.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** source names the origin of text in error messages. */
+    public static ClusterConfig parse(String text, String source) {
+        try {
+            ClusterConfig cluster = parse(new TomlMapper().readTree(text));
             ClusterValidator.validate(cluster);
             return cluster;
         } catch (JacksonException e) {
             JsonLocation location = e.getLocation();
             String line = location == null ? "" : " line " + location.getLineNr();
-            throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
+            throw new IllegalArgumentException(source + line + ": " + e.getOriginalMessage(), e);
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new IllegalArgumentException(source + ": " + e.getMessage(), e);
         }
     }
 

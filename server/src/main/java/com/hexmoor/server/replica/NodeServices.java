@@ -1,6 +1,7 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.server.query.QueryQueues;
+import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.recovery.TransferQueue;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -14,6 +15,7 @@ import com.hexmoor.server.storage.history.HistoryVolume;
  * @param fileQueue for work on the files of a generation that no open replica uses
  */
 record NodeServices(
+        HeapBudget memory,
         PeerLinks peers,
         PeerLinks transferLinks,
         TransferQueue transfers,
@@ -22,6 +24,7 @@ record NodeServices(
         BackgroundQueue fileQueue) {
     static NodeServices create(NodeRuntime runtime) {
         return new NodeServices(
+                new HeapBudget(runtime),
                 new PeerLinks(runtime),
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),

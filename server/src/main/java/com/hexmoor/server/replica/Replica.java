@@ -1,12 +1,14 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.query.SegmentSummary;
+import com.hexmoor.server.replica.backup.BackupUploader;
+import com.hexmoor.server.replica.backup.RestoreLoader;
+import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.input.InputRunner;
 import com.hexmoor.server.replica.recovery.CatchUp;
@@ -16,6 +18,7 @@ import com.hexmoor.server.replica.recovery.OutcomeServer;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.snapshot.SnapshotServer;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -27,8 +30,8 @@ import com.hexmoor.server.storage.history.HistoryMaintenance;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One open replica of a ledger: its storage, its engine, and the duty cycle that moves input through them. */
 final class Replica implements ReplicaView {
@@ -50,6 +53,10 @@ final class Replica implements ReplicaView {
     private final History history;
     private final HistoryServer historyServer;
     private final InputRunner input;
+    /** Null without an archive. */
+    private final @Nullable BackupUploader backups;
+    /** Null unless the cluster was restored. */
+    final @Nullable RestoreLoader restore;
 
     private long durablePosition;
     private boolean syncing;
@@ -59,20 +66,21 @@ final class Replica implements ReplicaView {
     Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, NodeServices services) {
 
         this.ledger = ledger;
-        long memoryBytes = (long) (runtime.getMemoryBytes() * estimateMemoryShare(runtime, ledger));
+        HeapBudget.Share memory = services.memory().getShare(ledger);
 
         var accounts = new Accounts(runtime);
         checkpoints = new CheckpointStore(runtime, directory.getDirectory(ReplicaPart.CHECKPOINTS));
+        accounts.reserveCapacity(checkpoints.countAccounts());
         byte[] stored = checkpoints.load(accounts::restoreAccount);
         Checkpointer.Metadata metadata = stored == null ? null : Checkpointer.Metadata.decode(stored);
         accounts.markCheckpointed();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
-        long idMemoryBytes = memoryBytes * runtime.getCluster().settings().getInt("id_memory_percent", 33) / 100;
+
         idIndex = new IdIndex(
                 runtime,
                 directory.getDirectory(ReplicaPart.IDS),
                 metadata == null ? null : metadata.idManifest(),
-                idMemoryBytes);
+                memory.getIdBytes());
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
             history = new History(
@@ -103,9 +111,9 @@ final class Replica implements ReplicaView {
                 history,
                 idIndex,
                 directory.openMigratedHistory(),
-                memoryBytes,
+                memory,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memoryBytes);
+        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memory.getTotalBytes());
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
@@ -125,6 +133,20 @@ final class Replica implements ReplicaView {
                 services.transferLinks(),
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(runtime, ledger, checkpointer::openSnapshot, services.transfers());
+        Archive archive = runtime.getArchive();
+        backups = archive == null
+                ? null
+                : new BackupUploader(
+                        runtime,
+                        archive,
+                        ledger,
+                        engine,
+                        directory.getDirectory(ReplicaPart.UPLOADS),
+                        checkpointer::openSnapshot);
+        long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
+        restore = archive == null || restoredPosition == 0
+                ? null
+                : new RestoreLoader(runtime, archive, ledger, restoredPosition, engine, inbox, catchUp);
         queries = new ReplicaQueries(runtime, this, services.queryQueues());
     }
 
@@ -147,6 +169,10 @@ final class Replica implements ReplicaView {
     /** diskFull stops the input and the checkpoints, but not the answers. */
     long doWork(long nowNanos, boolean diskFull) {
         long deadline = input.doWork(nowNanos, diskFull);
+        if (backups != null) {
+            deadline =
+                    Math.min(deadline, backups.doWork(nowNanos, !diskFull && !isRecovering() && !catchUp.isActive()));
+        }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
         snapshotServer.doWork(nowNanos);
@@ -165,13 +191,19 @@ final class Replica implements ReplicaView {
     }
 
     ReplicaReport createReport(boolean countsTowardMajority) {
-        return input.createReport(countsTowardMajority && !isRecovering());
+        return input.createReport(countsTowardMajority);
     }
 
     void close() {
         queries.close();
         maintenance.close();
         historyServer.close();
+        if (restore != null) {
+            restore.close();
+        }
+        if (backups != null) {
+            backups.close();
+        }
         snapshotServer.close();
         history.close();
         idIndex.close();
@@ -211,15 +243,6 @@ final class Replica implements ReplicaView {
     @Override
     public BigInteger getIssued() {
         return engine.getIssued();
-    }
-
-    /** Splits a node's memory half by its ledgers' expected loads and half evenly, in case that expectation is wrong. */
-    private static double estimateMemoryShare(NodeRuntime runtime, int ledger) {
-        List<Integer> hosted = runtime.getSelf().ledgers();
-        int ledgerCount = runtime.getCluster().ledgers().size();
-        double loadShare = LedgerPlacement.estimateShare(List.of(ledger), ledgerCount)
-                / LedgerPlacement.estimateShare(hosted, ledgerCount);
-        return (loadShare + 1.0 / hosted.size()) / 2;
     }
 
     private long syncHistory(long nowNanos) {

@@ -3,6 +3,7 @@ package com.hexmoor.server.replica;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.replica.backup.RestoreLoader;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
@@ -40,6 +41,9 @@ final class ReplicaHost {
     private @Nullable Replica replica;
 
     private DurabilityTarget durabilityTarget;
+    /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
+    private boolean hasReachedTarget;
+
     private long rebuildCount;
     private long snapshotCount;
 
@@ -49,7 +53,7 @@ final class ReplicaHost {
         this.services = services;
         durabilityTarget = new DurabilityTarget(runtime);
         code = runtime.getCluster().ledgers().get(ledger);
-        feed = new FeedClient(ledger, runtime.getCluster().settings().getLong("max_inbox_bytes", 32 << 20));
+        feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
@@ -74,6 +78,7 @@ final class ReplicaHost {
         snapshots.cancel("the ledger has moved");
         getReplica().close();
         feed.reset();
+        runtime.removeMetrics("ledger", code);
         directory.startGeneration();
         services.fileQueue().execute(directory.takeDeletionTask(), () -> {});
     }
@@ -89,6 +94,7 @@ final class ReplicaHost {
 
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         try {
+            hasReachedTarget |= getReplica().getDurablePosition() >= durabilityTarget.getPosition();
             getReplica().expediteSync(durabilityTarget.getPosition());
             long deadline = getReplica().doWork(nowNanos, diskFull);
             feed.publish(getReplica());
@@ -98,6 +104,11 @@ final class ReplicaHost {
             if (snapshots.doWork(nowNanos, getReplica().catchUp, getHistoryBytes(), diskLow)) {
                 installSnapshot();
                 return nowNanos;
+            }
+            RestoreLoader restore = getReplica().restore;
+            if (restore != null) {
+                deadline =
+                        Math.min(deadline, restore.doWork(nowNanos, getReplica().isRecovering(), snapshots));
             }
             getReplica().catchUp.setSuspended(snapshots.isCopying());
             return deadline;
@@ -154,7 +165,7 @@ final class ReplicaHost {
 
     /** Returns whether the disk holds everything that an earlier run of this node may have reported durable. */
     boolean isDurable() {
-        return getReplica().getDurablePosition() >= durabilityTarget.getPosition();
+        return hasReachedTarget;
     }
 
     ReplicaReport createReport(boolean hasDiskSpace) {
@@ -172,6 +183,10 @@ final class ReplicaHost {
     }
 
     void addProblems(List<String> problems, long nowNanos) {
+        RestoreLoader restore = getReplica().restore;
+        if (restore != null && restore.getProblem() != null) {
+            problems.add(code + " cannot load its restored state: " + restore.getProblem());
+        }
         String catchUpProblem = getReplica().catchUp.getProblem();
         var oldest = getReplica().engine.getOldestUndecided();
         if (getReplica().isRecovering()) {
@@ -235,6 +250,7 @@ final class ReplicaHost {
     private void startRebuild(CorruptDataException cause) {
         runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
         rebuildCount++;
+        hasReachedTarget = false;
         durabilityTarget = new DurabilityTarget(runtime);
         directory.startGeneration();
         replica = createReplica();

@@ -22,7 +22,11 @@ public record ArchiveContent(long size, Supplier<InputStream> streams) {
 
     /** The caller keeps file open until the write returns. */
     public static ArchiveContent of(DiskFile file) {
-        long size = file.getSize();
+        return of(file, file.getSize());
+    }
+
+    /** Returns the first size bytes of file. */
+    public static ArchiveContent of(DiskFile file, long size) {
         return new ArchiveContent(size, () -> new FileStream(file, size));
     }
 

@@ -68,4 +68,7 @@ public interface NodeRuntime {
      * alternate names and values. Registering the same name and labels again replaces the supplier.
      */
     void registerMetric(String name, String help, DoubleSupplier value, String... labels);
+
+    /** Stops exporting every metric whose label has value. */
+    default void removeMetrics(String label, String value) {}
 }

@@ -34,12 +34,13 @@ final class SequencerState {
     private long lastIndex;
 
     /** Returns the state before the first entry of a log that continues after position. */
-    static SequencerState createRestored(long position, int ledgerCount, TokenTable tokens) {
+    static SequencerState createRestored(long position, long timeMillis, int ledgerCount, TokenTable tokens) {
         var state = new SequencerState();
         var ledgers = new BitSet();
         ledgers.set(0, ledgerCount);
         state.summary.addBatch(new LogCursor(position, 0), ledgers);
         state.tokens = tokens;
+        state.timeMillis = timeMillis;
         return state;
     }
 

@@ -12,6 +12,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.ChecksummedBlock;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -20,11 +21,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the token table and the configuration in the archive, and reads the tokens that a restored cluster starts with. */
-final class StateArchiver {
+public final class StateArchiver {
     private static final String STATE_KEY = "cluster/state";
-    private static final String CONFIGURATION_KEY = "cluster/cluster.toml";
+    public static final String CONFIGURATION_KEY = "cluster/cluster.toml";
 
-    /** The restore command's copy of the earlier cluster's STATE_KEY. */
+    /** The batch time at the restored position, and the earlier cluster's tokens. */
     private static final String RESTORED_STATE_KEY = "cluster/restored-state";
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
@@ -36,7 +37,7 @@ final class StateArchiver {
     private final @Nullable Archive archive;
     private final BackgroundQueue queue;
     private final long restoredPosition;
-    private @Nullable TokenTable restoredTokens;
+    private @Nullable SequencerState restoredState;
     private @Nullable TokenTable uploadedTokens;
     private long uploadedLayoutVersion;
     private long nextVerifyNanos;
@@ -50,20 +51,32 @@ final class StateArchiver {
         restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
     }
 
+    /** Gives the cluster of target the tokens in source, and keeps its batch times at or after timeMillis. It blocks. */
+    public static void copyState(Archive source, Archive target, long timeMillis) {
+        TokenTable tokens = TokenTable.decode(readObject(source, STATE_KEY));
+        ChecksummedObjects.write(target, RESTORED_STATE_KEY, tokens.encode(new ByteWriter().writeVarint(timeMillis)));
+    }
+
     /** Returns the state with which an empty log starts, or null while it has not been read from the archive. */
     @Nullable
     SequencerState loadInitialState() {
         if (restoredPosition == 0) {
             return new SequencerState();
         }
-        if (restoredTokens != null) {
-            return SequencerState.createRestored(
-                    restoredPosition, runtime.getCluster().ledgers().size(), restoredTokens);
+        if (restoredState != null) {
+            return restoredState.createCopy();
         }
         if (archive == null) {
             failure = "the setting restored_position needs archive_url";
         }
-        startTask(store -> decodeTokens(store.readAll(RESTORED_STATE_KEY)), tokens -> restoredTokens = tokens);
+        int ledgerCount = runtime.getCluster().ledgers().size();
+        startTask(
+                store -> {
+                    ByteReader in = readObject(store, RESTORED_STATE_KEY);
+                    return SequencerState.createRestored(
+                            restoredPosition, in.readVarint(), ledgerCount, TokenTable.decode(in));
+                },
+                state -> restoredState = state);
         return null;
     }
 
@@ -99,7 +112,7 @@ final class StateArchiver {
     }
 
     /** Runs task in the background, unless another is running or one has just failed. */
-    private void startTask(Function<Archive, TokenTable> task, Consumer<TokenTable> onSuccess) {
+    private <T> void startTask(Function<Archive, T> task, Consumer<T> onSuccess) {
         Archive store = archive;
         if (store == null || runtime.getNanoTime() < nextAttemptNanos) {
             return;
@@ -108,10 +121,10 @@ final class StateArchiver {
         queue.<Runnable>compute(
                 () -> {
                     try {
-                        TokenTable tokens = task.apply(store);
+                        T result = task.apply(store);
                         return () -> {
                             finishTask(null);
-                            onSuccess.accept(tokens);
+                            onSuccess.accept(result);
                         };
                     } catch (ArchiveException | CorruptDataException e) {
                         return () -> finishTask(String.valueOf(e.getMessage()));
@@ -138,13 +151,11 @@ final class StateArchiver {
         return out.toByteArray();
     }
 
-    private static TokenTable decodeTokens(byte[] block) {
-        if (block.length < ChecksummedBlock.HEADER_BYTES) {
-            throw new CorruptDataException(RESTORED_STATE_KEY + " has only length=" + block.length);
+    private static ByteReader readObject(Archive store, String key) {
+        ByteReader in = ChecksummedObjects.read(store, key);
+        if (in == null) {
+            throw new CorruptDataException("archive object " + key + " is missing or damaged");
         }
-        ChecksummedBlock.verify(block, 0, block.length, RESTORED_STATE_KEY, 0);
-        var in = new ByteReader(block);
-        in.skip(ChecksummedBlock.HEADER_BYTES);
-        return TokenTable.decode(in);
+        return in;
     }
 }

@@ -141,16 +141,26 @@ public final class AccountTable {
     }
 
     /** Sizes an empty table for expectedCount accounts, so that loading them rebuilds few segments. */
-public void reserveCapacity(int expectedCount) {
- if (accountCount != 0) { throw new IllegalStateException("the table already has accountCount=" + accountCount); }
- while (expectedCount >>> directoryDepth > maxSegmentAccounts && directoryDepth < MAX_DEPTH) { doubleDirectory(); }
- for (long index = 0; index < 1 << directoryDepth; index++) {
-  long hash = index << 1 << (63 - directoryDepth);
-  installSegment(hash, new AccountSegment(multiplier, directoryDepth, false, chooseSlotCount(hash, expectedCount >>> directoryDepth)));
- }
-}
+    public void reserveCapacity(int expectedCount) {
+        if (accountCount != 0) {
+            throw new IllegalStateException("the table already has accountCount=" + accountCount);
+        }
+        while (expectedCount >>> directoryDepth > maxSegmentAccounts && directoryDepth < MAX_DEPTH) {
+            doubleDirectory();
+        }
+        for (long index = 0; index < 1 << directoryDepth; index++) {
+            long hash = index << 1 << (63 - directoryDepth);
+            installSegment(
+                    hash,
+                    new AccountSegment(
+                            multiplier,
+                            directoryDepth,
+                            false,
+                            chooseSlotCount(hash, expectedCount >>> directoryDepth)));
+        }
+    }
 
-/** Inserts the account or overwrites it. This is the visitor for {@link CheckpointStore#load}. */
+    /** Inserts the account or overwrites it. This is the visitor for {@link CheckpointStore#load}. */
     public void put(long number, long balance, long overdraftLimit, int state) {
         long slot = find(number);
         if (slot < 0) {

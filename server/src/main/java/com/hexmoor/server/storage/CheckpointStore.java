@@ -83,15 +83,20 @@ public final class CheckpointStore {
     }
 
     /** Returns the number of accounts in the newest full checkpoint, which it reads. */
-public int countAccounts() {
- var count = new MutableInteger();
- listCommittedFiles().reversed().stream().filter(name -> name.endsWith(FULL_SUFFIX)).findFirst().ifPresent(name -> {
-  try (DiskFile file = disk.open(directory + "/" + name)) { readFile(file, directory + "/" + name, parseSequence(name), (_, _, _, _) -> count.increment()); }
- });
- return count.get();
-}
+    public int countAccounts() {
+        var count = new MutableInteger();
+        listCommittedFiles().reversed().stream()
+                .filter(name -> name.endsWith(FULL_SUFFIX))
+                .findFirst()
+                .ifPresent(name -> {
+                    try (DiskFile file = disk.open(directory + "/" + name)) {
+                        readFile(file, directory + "/" + name, parseSequence(name), (_, _, _, _) -> count.increment());
+                    }
+                });
+        return count.get();
+    }
 
-/** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
+    /** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
     public boolean needsFullCheckpoint() {
         return incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }

@@ -1,13 +1,15 @@
 package com.hexmoor.server.storage;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import com.hexmoor.server.storage.archive.ArchiveCache;
+import java.math.BigInteger;
 import java.util.List;
 
 /**
@@ -49,18 +51,20 @@ public final class CommonCheckpoints {
     }
 
     /**
-     * Visits every account of the checkpoint at position, in no order. If it throws, the visits so far are void. A damaged
-     * object counts as missing, because it says nothing about the caller's own files.
+     * Visits every account of the checkpoint at position, in no order, and returns the sum of their opening balances.
+     * If it throws, the visits so far are void. A damaged object counts as missing, because it says nothing about the caller's own files.
      */
-    public void readAccounts(long position, AccountVisitor visitor) {
+    public BigInteger readAccounts(long position, AccountVisitor visitor) {
         if (position == 0) {
-            return;
+            return BigInteger.ZERO;
         }
         String key = getKey(position, SUFFIX);
-        try (var file = new ArchiveFile(archive, key)) {
-            if (!Arrays.equals(CheckpointStore.readFile(file, key, 1, visitor), createMetadata(position))) {
+        try (var file = ArchiveCache.openSequential(archive, key)) {
+            var metadata = new ByteReader(CheckpointStore.readFile(file, key, 1, visitor));
+            if (!metadata.readString().equals(key)) {
                 throw new CorruptDataException("the object is of another ledger or position");
             }
+            return new BigInteger(metadata.readSizedBytes());
         } catch (CorruptDataException cause) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, key, cause);
         }
@@ -76,8 +80,11 @@ public final class CommonCheckpoints {
     }
 
     /** Returns the metadata with which the file for {@link #upload} must be committed. */
-    public byte[] createMetadata(long position) {
-        return getKey(position, SUFFIX).getBytes(StandardCharsets.UTF_8);
+    public byte[] createMetadata(long position, BigInteger issued) {
+        return new ByteWriter()
+                .writeString(getKey(position, SUFFIX))
+                .writeSizedBytes(issued.toByteArray())
+                .toByteArray();
     }
 
     /** Records that a replica other than the uploading one has accountHash at position. */

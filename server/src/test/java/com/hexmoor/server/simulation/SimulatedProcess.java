@@ -150,6 +150,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         metrics.put(name + Arrays.toString(labels), value);
     }
 
+    @Override
+    public void removeMetrics(String label, String value) {
+        metrics.keySet().removeIf(key -> key.matches(".*[\\[ ]" + label + ", " + value + "[,\\]].*"));
+    }
+
     /** Returns the current value of every metric, by its name followed by its labels in brackets. */
     public Map<String, Double> readMetrics() {
         var values = new TreeMap<String, Double>();

@@ -66,6 +66,13 @@ final class FaultCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
+    /** Opens an existing cluster, and starts nothing. */
+    FaultCluster(Path directory) {
+        this.directory = directory;
+        nodes = LocalCluster.open(directory);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
     /** Starts the nodes that are not running, and waits until all are ready. */
     void startAllNodes() {
         listNodes(_ -> true).forEach(nodes::startNode);

@@ -59,6 +59,7 @@ final class ArchiveFaults {
                 settings.put("history_segment_bytes", "4096");
                 settings.put("history_local_bytes", Long.toString(random.drawLogUniform(1, 50_000)));
             }
+            settings.put("common_checkpoint_positions", Integer.toString(1 << random.drawInt(4, 9)));
         }
         return settings;
     }

@@ -66,6 +66,7 @@ final class Simulation {
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
             requireFinished("a healed cluster takes new operations");
             tokenCheck.requireRevocation();
+            CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();
             if (!context.getCluster()
                     .getConfig()

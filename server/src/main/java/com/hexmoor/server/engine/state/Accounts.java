@@ -69,6 +69,13 @@ public final class Accounts {
         restoredIssued = issued;
     }
 
+    /** Sizes the empty tables for accountCount accounts in all. */
+    public void reserveCapacity(int accountCount) {
+        for (AccountShard shard : shards) {
+            shard.table.reserveCapacity(accountCount / shards.length);
+        }
+    }
+
     public void restoreAccount(long account, long balance, long overdraftLimit, int state) {
         getShard(account).table.put(account, balance, overdraftLimit, state);
     }

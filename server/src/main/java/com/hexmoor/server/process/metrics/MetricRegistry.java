@@ -18,13 +18,21 @@ public final class MetricRegistry {
     public void register(String name, String help, DoubleSupplier value, String... labels) {
         StringJoiner formattedLabels = new StringJoiner(",", "{", "}").setEmptyValue("");
         for (int index = 0; index < labels.length; index += 2) {
-            formattedLabels.add(
-                    labels[index] + "=\"" + escape(labels[index + 1]).replace("\"", "\\\"") + "\"");
+            formattedLabels.add(formatLabel(labels[index], labels[index + 1]));
         }
         families.computeIfAbsent(
                         name.startsWith(PREFIX) ? name : PREFIX + name, _ -> new Family(help, new LinkedHashMap<>()))
                 .valuesByLabels()
                 .put(formattedLabels.toString(), value);
+    }
+
+    /** Follows {@link NodeRuntime#removeMetrics}. */
+    public void remove(String label, String value) {
+        String removed = formatLabel(label, value);
+        families.values()
+                .forEach(family -> family.valuesByLabels()
+                        .keySet()
+                        .removeIf(labels -> labels.contains("{" + removed) || labels.contains("," + removed)));
     }
 
     public String formatAll() {
@@ -50,6 +58,10 @@ public final class MetricRegistry {
         }
         String type = isHistogram ? "histogram" : name.endsWith("_total") ? "counter" : "gauge";
         return "# HELP %1$s %2$s\n# TYPE %1$s %3$s\n".formatted(isHistogram ? baseName : name, escape(help), type);
+    }
+
+    private static String formatLabel(String label, String value) {
+        return label + "=\"" + escape(value).replace("\"", "\\\"") + "\"";
     }
 
     private static String formatValue(double value) {

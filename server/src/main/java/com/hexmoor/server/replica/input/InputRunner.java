@@ -61,30 +61,6 @@ public final class InputRunner {
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
     }
 
-    /** Gives the replica a budget of its own. */
-    @SuppressWarnings("unused")
-    public InputRunner(
-            NodeRuntime runtime,
-            int ledger,
-            LedgerEngine engine,
-            Inbox inbox,
-            History history,
-            IdIndex idIndex,
-            @Nullable Version1History migratedHistory,
-            long memoryBytes,
-            long repairDelayNanos) {
-        this(
-                runtime,
-                ledger,
-                engine,
-                inbox,
-                history,
-                idIndex,
-                migratedHistory,
-                new HeapBudget(runtime).getShare(ledger),
-                repairDelayNanos);
-    }
-
     /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
     public boolean isReplaying() {
         return isReplayingOwnHistory || migratedHistory != null;

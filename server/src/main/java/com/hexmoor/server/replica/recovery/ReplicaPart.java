@@ -8,7 +8,9 @@ import com.hexmoor.server.storage.history.History;
 public enum ReplicaPart {
     HISTORY,
     IDS,
-    CHECKPOINTS;
+    CHECKPOINTS,
+    /** A common checkpoint on its way to the archive. */
+    UPLOADS;
 
     /** Reads the whole copy of a file of this store, and throws CorruptDataException if it is damaged. */
     public void verifyFile(DiskFile file, String path, boolean isCanonical) {

@@ -1,0 +1,182 @@
+package com.hexmoor.cli.cluster;
+
+import com.hexmoor.cli.ClusterDirectory;
+import com.hexmoor.server.bootstrap.ClusterInitializer;
+import com.hexmoor.server.config.ArchiveUrl;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.ClusterValidator;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.sequencer.StateArchiver;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Creates a cluster from the archive of a lost one. */
+@Command(
+        name = "restore",
+        description = "Create a new cluster at the last complete position of an archive, and print that position.")
+public final class RestoreCommand implements Callable<Integer> {
+    private static final int RECORD_PIECE_BYTES = 1 << 20;
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClusterDirectory directory;
+
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "ARCHIVE_URL",
+            description = "The archive_url of the old cluster, which is only read.")
+    String sourceUrl;
+
+    @Option(names = "--cluster", paramLabel = "ID", description = "The old cluster's id, if the archive holds several.")
+    @Nullable
+    UUID sourceId;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "FILE",
+            description = "New machines, as for init (default: those of the old cluster).")
+    @Nullable
+    Path hostsFile;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "With --hosts, the first port on each host (default: 7400).")
+    int basePort = 7400;
+
+    @Option(
+            names = "--set",
+            paramLabel = "NAME=VALUE",
+            description = "Override a setting of the old cluster, such as archive_url; repeatable.")
+    Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() throws IOException {
+        Archive source = Archives.openCluster(sourceUrl, findSourceId());
+        ClusterConfig old = ClusterToml.parse(
+                new String(source.readAll(StateArchiver.CONFIGURATION_KEY), StandardCharsets.UTF_8),
+                StateArchiver.CONFIGURATION_KEY);
+        var backup = new ClusterBackup(source, old.ledgers());
+        long position = backup.findCompletePosition();
+        List<NodeConfig> nodes = hostsFile == null
+                ? listSettledNodes(old)
+                : HostPlanner.planNodes(HostsFile.read(hostsFile), old.ledgers(), basePort);
+        boolean isLocal = hostsFile == null && nodes.stream().allMatch(NodeConfig::isLoopback);
+        var files =
+                new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
+        // The initializer writes cluster.toml last, so an interrupted restore leaves no cluster that could start.
+        ClusterInitializer.initialize(files, (randomId, tokenHash) -> {
+            // The low half of a cluster's id salts the hashes in its id index.
+            var cluster = new ClusterConfig(
+                    new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits()),
+                    old.ledgers(),
+                    isLocal ? LocalCluster.assignFreePorts(nodes, files) : nodes,
+                    tokenHash,
+                    createSettings(old.settings(), position, isLocal, files));
+            ClusterValidator.validate(cluster);
+            Archive target = Archives.openConfigured(cluster, files.directory());
+            if (target == null) {
+                throw new IllegalArgumentException("a restored cluster needs an archive_url");
+            }
+            command.commandLine()
+                    .getErr()
+                    .println("copying " + old.ledgers().size() + " ledgers to the new cluster's archive");
+            backup.copyTokens(
+                    target,
+                    backup.getLedgers().parallelStream()
+                            .mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES))
+                            .max()
+                            .orElseThrow());
+            return cluster;
+        });
+        command.commandLine().getOut().println("restored at position " + position);
+        command.commandLine()
+                .getErr()
+                .println("wrote " + directory.getPath()
+                        + (isLocal
+                                ? "; start it with hexmoor cluster start"
+                                : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
+        return 0;
+    }
+
+    private UUID findSourceId() {
+        Archive root = Archives.openRoot(sourceUrl);
+        List<UUID> ids = root.list("", "", Integer.MAX_VALUE).stream()
+                .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/"))
+                .map(name -> UUID.fromString(name.substring(0, name.length() - 1)))
+                .filter(id -> (sourceId == null || id.equals(sourceId))
+                        && Archives.openCluster(sourceUrl, id).getSize(StateArchiver.CONFIGURATION_KEY)
+                                != Archive.ABSENT)
+                .toList();
+        if (ids.isEmpty()) {
+            throw new IllegalArgumentException("the archive " + sourceUrl + " holds no cluster"
+                    + (sourceId == null ? "" : " with id " + sourceId));
+        }
+        if (ids.size() > 1) {
+            throw new IllegalArgumentException(
+                    "the archive " + sourceUrl + " holds the clusters " + ids + "; choose one with --cluster");
+        }
+        return ids.getFirst();
+    }
+
+    /** Returns the nodes that are not removed, with new indexes, and as if no unfinished move had started. */
+    private static List<NodeConfig> listSettledNodes(ClusterConfig old) {
+        var nodes = new ArrayList<NodeConfig>();
+        for (NodeConfig node : old.findActiveNodes()) {
+            List<Integer> ledgers = node.ledgers().stream()
+                    .filter(ledger -> !old.layout().isMoveTarget(node.index(), ledger))
+                    .toList();
+            nodes.add(new NodeConfig(
+                    nodes.size(),
+                    node.id(),
+                    node.role(),
+                    node.zone(),
+                    node.host(),
+                    node.port(),
+                    node.httpPort(),
+                    node.clientPort(),
+                    ledgers));
+        }
+        return nodes;
+    }
+
+    private Settings createSettings(Settings old, long position, boolean isLocal, ClusterFiles files) {
+        Map<String, String> values = new TreeMap<>(old.values());
+        values.remove("trusted_sequencers");
+        switch (ArchiveUrl.parse(sourceUrl)) {
+            case ArchiveUrl.Directory _ when isLocal -> values.remove("archive_url");
+            case ArchiveUrl.Directory source ->
+                values.put(
+                        "archive_url",
+                        "file:" + Path.of("").resolve(source.path()).toAbsolutePath());
+            case ArchiveUrl.Bucket _ -> values.put("archive_url", sourceUrl);
+        }
+        values.putAll(overrides);
+        values.put("restored_position", Long.toString(position));
+        return LocalCluster.addDefaultArchive(files, new Settings(values));
+    }
+}

@@ -1,0 +1,78 @@
+package com.hexmoor.server.replica.backup;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.replica.snapshot.OpenSnapshot;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot in a directory of the archive. Its manifest is written last. Methods block, and throw ArchiveException. */
+record ArchivedSnapshot(Archive archive, String directory) {
+    private static final String MANIFEST_NAME = "manifest";
+
+    /** Returns the location for a new snapshot. uploadId keeps two uploads at one position apart. */
+    static ArchivedSnapshot create(Archive archive, String ledgerCode, long endPosition, long uploadId) {
+        return new ArchivedSnapshot(archive, "%s%016x-%016x/".formatted(getRoot(ledgerCode), endPosition, uploadId));
+    }
+
+    /** Returns a ledger's snapshots, complete or not, the newest first. */
+    static List<ArchivedSnapshot> listSnapshots(Archive archive, String ledgerCode) {
+        return archive.list(getRoot(ledgerCode), "", Integer.MAX_VALUE).reversed().stream()
+                .map(name -> new ArchivedSnapshot(archive, getRoot(ledgerCode) + name))
+                .toList();
+    }
+
+    boolean isComplete() {
+        return archive.getSize(directory + MANIFEST_NAME) != Archive.ABSENT;
+    }
+
+    /** Returns null if the manifest is missing or damaged. */
+    @Nullable
+    SnapshotManifest readManifest() {
+        ByteReader stored = ChecksummedObjects.read(archive, directory + MANIFEST_NAME);
+        return stored == null ? null : SnapshotManifest.decode(stored);
+    }
+
+    OpenSnapshot openFiles(SnapshotManifest manifest) {
+        return new OpenSnapshot(
+                manifest,
+                manifest.files().stream()
+                        .<DiskFile>map(entry -> ArchiveCache.openSequential(archive, getKey(entry)))
+                        .toList());
+    }
+
+    /** Throws CorruptDataException, and stays incomplete, if a file of snapshot is damaged. */
+    void upload(OpenSnapshot snapshot) {
+        for (int index = 0; index < snapshot.handles().size(); index++) {
+            FileEntry entry = snapshot.manifest().files().get(index);
+            DiskFile file = snapshot.handles().get(index);
+            archive.replace(getKey(entry), ArchiveContent.of(file, entry.byteCount()));
+            entry.part()
+                    .verifyFile(
+                            ArchiveCache.openSequential(archive, getKey(entry)), getKey(entry), entry.isCanonical());
+        }
+        ChecksummedObjects.write(
+                archive, directory + MANIFEST_NAME, snapshot.manifest().encode(new ByteWriter()));
+    }
+
+    void delete() {
+        archive.delete(directory + MANIFEST_NAME);
+        archive.list(directory, "", Integer.MAX_VALUE).forEach(name -> archive.delete(directory + name));
+    }
+
+    String getKey(FileEntry entry) {
+        return directory + entry.part().name().toLowerCase(Locale.ROOT) + "-" + entry.name();
+    }
+
+    private static String getRoot(String ledgerCode) {
+        return "ledgers/" + ledgerCode + "/snapshots/";
+    }
+}

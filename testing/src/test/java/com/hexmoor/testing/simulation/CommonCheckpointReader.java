@@ -1,0 +1,55 @@
+package com.hexmoor.testing.simulation;
+
+import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.AccountPage;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.testing.history.Observation;
+import com.hexmoor.testing.history.PromiseViolation;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+
+/** Records the archive's common checkpoints as reads, so that the audit compares them with serial execution. */
+final class CommonCheckpointReader {
+    private CommonCheckpointReader() {}
+
+    static void recordCheckpoints(SimulationContext context) {
+        // A copy has none of the injected outages.
+        var archive = new SimulatedArchive(context.getRandom().source());
+        archive.getObjects().putAll(context.getCluster().getArchive().getObjects());
+        for (String ledger : context.getCluster().getConfig().ledgers()) {
+            var checkpoints = new CommonCheckpoints(archive, ledger);
+            for (long position = checkpoints.findAtOrBefore(Long.MAX_VALUE);
+                    position > 0;
+                    position = checkpoints.findAtOrBefore(position - 1)) {
+                var accounts = new ArrayList<Account>();
+                BigInteger issued;
+                try {
+                    issued = checkpoints.readAccounts(
+                            position,
+                            (number, balance, overdraftLimit, state) -> accounts.add(new Account(
+                                    ledger, number, balance, overdraftLimit, AccountState.fromNumber(state))));
+                } catch (ArchiveException damaged) {
+                    context.getStatistics().addCount("common_checkpoints.damaged", 1);
+                    continue;
+                }
+                PromiseViolation.require(
+                        accounts.stream()
+                                .map(account -> BigInteger.valueOf(account.balance()))
+                                .reduce(BigInteger.ZERO, BigInteger::add)
+                                .equals(issued),
+                        "a common checkpoint conserves its total",
+                        () -> "issued=" + issued + ", accounts=" + accounts);
+                accounts.sort(Comparator.comparingLong(Account::account));
+                context.getHistory()
+                        .recordRead(
+                                position,
+                                new Observation.AccountPageRead(ledger, 0, new AccountPage(position, accounts, -1)));
+                context.getStatistics().addCount("common_checkpoints.checked", 1);
+            }
+        }
+    }
+}

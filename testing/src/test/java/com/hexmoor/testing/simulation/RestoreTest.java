@@ -1,0 +1,137 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.testing.history.ClientHistory;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A cluster that is restored from what the archive of another held at an arbitrary moment. Both run under faults. */
+class RestoreTest {
+    /** A longer search sets this property. */
+    private static final int SEED_COUNT = Integer.getInteger("hexmoor.restoreSeeds", 12);
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, SEED_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restoredClusterContinuesAPrefixOfTheLog(long seed) {
+        var random = new RandomChoices(new SplittableRandom(seed).split());
+        var settings = new TreeMap<>(ArchiveFaults.drawSettings(random));
+        settings.putAll(Map.of(
+                "archive_url",
+                "file:/archive",
+                "archive_interval_millis",
+                "500",
+                "common_checkpoint_positions",
+                Integer.toString(1 << random.drawInt(3, 7))));
+        var old = new Run(new ClusterGenerator(random, seed).createCluster(Scenario.NO_FAULTS, settings), random);
+        old.workload.startSetup();
+        old.finishOperations();
+        long minPosition = old.context.getHistory().getObservedPosition();
+        old.context.getScheduler().runFor(5 * SECOND);
+        var backup = new SimulatedArchive(random.source());
+        old.context
+                .getScheduler()
+                .schedule(
+                        random.drawInt(3000, 8000) * MILLISECOND,
+                        () -> backup.getObjects()
+                                .putAll(old.context.getCluster().getArchive().getObjects()));
+        old.runTrafficUnderFaults(1000, 8 * SECOND);
+        List<LogEntry> oldLog = old.createAudit().readLog();
+
+        ClusterConfig config = old.context.getCluster().getConfig();
+        var source = new ClusterBackup(backup, config.ledgers());
+        int position = (int) source.findCompletePosition();
+        var restored = new Run(
+                new SimulatedCluster(
+                        seed,
+                        config.withSettings(config.settings()
+                                .withOverrides(Map.of("restored_position", Integer.toString(position))))),
+                random,
+                old.context.getScheduler().getNowNanos());
+        Archive target = restored.context.getCluster().getArchive();
+        int pieceBytes = (int) random.drawLogUniform(200, 20_000);
+        source.copyTokens(
+                target,
+                source.getLedgers().stream()
+                        .mapToLong(ledger -> ledger.copyTo(target, position, pieceBytes))
+                        .max()
+                        .orElseThrow());
+        List<LogEntry> prefix = oldLog.subList(0, position);
+        List<LogEntry> submitted = prefix.stream()
+                .filter(entry -> !(entry.operation() instanceof LedgerCreation))
+                .toList();
+        submitted.forEach(entry -> restored.context
+                .getHistory()
+                .recordSubmission(ClientHistory.UNORDERED, entry.principal(), entry.submittedOperation()));
+        // The audit's serial execution fails if one of these is not recognized as a repeat.
+        submitted.stream()
+                .map(LogEntry::submittedOperation)
+                .gather(Gatherers.windowFixed(50))
+                .forEach(batch -> restored.workload.submitOperations(restored.workload.getAdmin(), batch));
+        restored.workload.startSetup();
+        restored.runTrafficUnderFaults(200, 3 * SECOND);
+
+        assertThat((long) position).isGreaterThanOrEqualTo(minPosition);
+        restored.createAudit().auditCluster();
+        assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
+        restored.supervisor.checkRebuilds();
+    }
+
+    private static final class Run {
+        final SimulationContext context;
+        final Supervisor supervisor;
+        final Workload workload;
+
+        Run(SimulatedCluster cluster, RandomChoices random) {
+            this(cluster, random, 0);
+        }
+
+        Run(SimulatedCluster cluster, RandomChoices random, long startNanos) {
+            cluster.getScheduler().runFor(startNanos);
+            context = new SimulationContext(cluster, Scenario.RANDOM_FAULTS, random);
+            supervisor = new Supervisor(context);
+            workload = new Workload(context);
+            cluster.getMachines()
+                    .forEach(machine -> supervisor.scheduleStart(machine, random.drawLogUniform(1, 200) * MILLISECOND));
+        }
+
+        void runTrafficUnderFaults(int operationCount, long durationNanos) {
+            var faults = new FaultInjector(context, supervisor, workload);
+            workload.scheduleTraffic(operationCount, durationNanos);
+            faults.scheduleFaults(durationNanos);
+            context.getScheduler().runFor(durationNanos);
+            faults.healFaults();
+            context.getCluster().getNetwork().heal();
+            supervisor.restoreAll();
+            finishOperations();
+        }
+
+        void finishOperations() {
+            context.requireProgress(
+                    "every operation finishes", 60 * SECOND, workload::isFinished, workload::describeUnfinished);
+        }
+
+        FinalAudit createAudit() {
+            return new FinalAudit(context, workload.getAdmin());
+        }
+    }
+}
