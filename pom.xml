@@ -91,6 +91,8 @@
           <version>3.5.3</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+            <!-- One test JVM for every ten cores, since a fault test runs a cluster of its own. -->
+            <forkCount>0.1C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <hexmoor.checkout>${maven.multiModuleProjectDirectory}</hexmoor.checkout>
