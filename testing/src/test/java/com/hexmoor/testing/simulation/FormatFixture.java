@@ -104,12 +104,16 @@ record FormatFixture(Path directory) {
             if (!Files.isDirectory(root)) {
                 throw new IOException("the fixture lacks " + root);
             }
-            try (DataDirectory source = openDataDirectory(config, machine.getConfig());
-                    Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
-                files.map(file -> root.relativize(file).toString())
-                        .filter(path -> !path.endsWith(".lock"))
-                        .sorted()
-                        .forEach(path -> copyFile(path, source, machine.getDisk()));
+            // A DataDirectory would upgrade the fixture's marker file.
+            try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
+                for (Path file : files.filter(path -> !path.toString().endsWith(".lock")).sorted().toList()) {
+                    try (DiskFile target = machine.getDisk().open(root.relativize(file).toString())) {
+                        byte[] bytes = Files.readAllBytes(file);
+                        target.write(0, bytes, 0, bytes.length);
+                        target.sync();
+                    }
+                    machine.getDisk().syncDirectory(root.relativize(file.getParent()).toString());
+                }
             }
         }
         return context;

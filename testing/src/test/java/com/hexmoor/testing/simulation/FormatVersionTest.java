@@ -13,11 +13,13 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.history.ClientHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,40 @@ class FormatVersionTest {
     @Test
     void readsVersion1() throws IOException {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v1")));
+    }
+
+    /** All ledger nodes migrate at once with no sequencer, and lose power before each disk operation in turn. */
+    @Test
+    void migrationSurvivesAPowerLossAtAnyStep() throws IOException {
+        var fixture = new FormatFixture(FIXTURES.resolve("format-v1"));
+        List<NodeStatus.Replica> expected = migrateReplicas(fixture.loadCluster());
+        assertThat(expected).allMatch(replica -> replica.position() > 0);
+        int operationCount = 0;
+        for (var crashes = new ArrayList<Throwable>(); operationCount == 0 || !crashes.isEmpty(); operationCount++) {
+            crashes.clear();
+            SimulationContext context = fixture.loadCluster();
+            for (SimulatedMachine machine : context.findMachines(node -> !node.ledgers().isEmpty())) {
+                machine.setFailureHandler(crashes::add);
+                machine.getDisk().crashAfterOperations(operationCount);
+                machine.start(NodeFactory::createNode);
+            }
+            context.getScheduler().runFor(2 * SECOND);
+            assertThat(migrateReplicas(context)).as("operationCount=" + operationCount).isEqualTo(expected);
+            assertThat(crashes).allMatch(SimulatedDisk.InjectedCrash.class::isInstance);
+            assertThat(context.getCluster().getLogEvents()).map(LogEvent::name).doesNotContain("replica_rebuilding");
+        }
+        assertThat(operationCount).isGreaterThan(20);
+    }
+
+    private static List<NodeStatus.Replica> migrateReplicas(SimulationContext context) {
+        List<SimulatedMachine> machines = context.findMachines(node -> !node.ledgers().isEmpty());
+        for (SimulatedMachine machine : machines) {
+            machine.losePower();
+            machine.getDisk().cancelPendingFaults();
+            machine.start(NodeFactory::createNode);
+        }
+        context.getScheduler().runFor(SECOND / 2);
+        return machines.stream().flatMap(machine -> machine.getStatus().replicas().stream()).toList();
     }
 
     /** With -Dhexmoor.newFixture=NAME, keeps the files as a new fixture. */
