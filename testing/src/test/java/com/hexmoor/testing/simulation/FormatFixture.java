@@ -106,13 +106,17 @@ record FormatFixture(Path directory) {
             }
             // A DataDirectory would upgrade the fixture's marker file.
             try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
-                for (Path file : files.filter(path -> !path.toString().endsWith(".lock")).sorted().toList()) {
-                    try (DiskFile target = machine.getDisk().open(root.relativize(file).toString())) {
+                for (Path file : files.filter(path -> !path.toString().endsWith(".lock"))
+                        .sorted()
+                        .toList()) {
+                    try (DiskFile target =
+                            machine.getDisk().open(root.relativize(file).toString())) {
                         byte[] bytes = Files.readAllBytes(file);
                         target.write(0, bytes, 0, bytes.length);
                         target.sync();
                     }
-                    machine.getDisk().syncDirectory(root.relativize(file.getParent()).toString());
+                    machine.getDisk()
+                            .syncDirectory(root.relativize(file.getParent()).toString());
                 }
             }
         }

@@ -44,13 +44,16 @@ class FormatVersionTest {
         for (var crashes = new ArrayList<Throwable>(); operationCount == 0 || !crashes.isEmpty(); operationCount++) {
             crashes.clear();
             SimulationContext context = fixture.loadCluster();
-            for (SimulatedMachine machine : context.findMachines(node -> !node.ledgers().isEmpty())) {
+            for (SimulatedMachine machine :
+                    context.findMachines(node -> !node.ledgers().isEmpty())) {
                 machine.setFailureHandler(crashes::add);
                 machine.getDisk().crashAfterOperations(operationCount);
                 machine.start(NodeFactory::createNode);
             }
             context.getScheduler().runFor(2 * SECOND);
-            assertThat(migrateReplicas(context)).as("operationCount=" + operationCount).isEqualTo(expected);
+            assertThat(migrateReplicas(context))
+                    .as("operationCount=" + operationCount)
+                    .isEqualTo(expected);
             assertThat(crashes).allMatch(SimulatedDisk.InjectedCrash.class::isInstance);
             assertThat(context.getCluster().getLogEvents()).map(LogEvent::name).doesNotContain("replica_rebuilding");
         }
@@ -58,14 +61,17 @@ class FormatVersionTest {
     }
 
     private static List<NodeStatus.Replica> migrateReplicas(SimulationContext context) {
-        List<SimulatedMachine> machines = context.findMachines(node -> !node.ledgers().isEmpty());
+        List<SimulatedMachine> machines =
+                context.findMachines(node -> !node.ledgers().isEmpty());
         for (SimulatedMachine machine : machines) {
             machine.losePower();
             machine.getDisk().cancelPendingFaults();
             machine.start(NodeFactory::createNode);
         }
         context.getScheduler().runFor(SECOND / 2);
-        return machines.stream().flatMap(machine -> machine.getStatus().replicas().stream()).toList();
+        return machines.stream()
+                .flatMap(machine -> machine.getStatus().replicas().stream())
+                .toList();
     }
 
     /** With -Dhexmoor.newFixture=NAME, keeps the files as a new fixture. */

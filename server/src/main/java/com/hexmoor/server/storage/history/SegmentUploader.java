@@ -69,8 +69,7 @@ final class SegmentUploader {
         waitStartNanos = step.wasUploadedByOther ? context.runtime.getNanoTime() : waitStartNanos;
         uploaded = step.uploaded;
         if (!step.archived.equals(store.archived)) {
-            store.archived = step.archived;
-            context.history.tail.markDirty();
+            context.history.setArchived(step.archived);
         }
         if (step.hasConflict) {
             context.reportFailure(

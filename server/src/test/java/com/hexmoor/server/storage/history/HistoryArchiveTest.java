@@ -1,0 +1,211 @@
+package com.hexmoor.server.storage.history;
+
+import static com.hexmoor.server.storage.history.ArchivingReplicas.RECORDS_PER_SEGMENT;
+import static com.hexmoor.server.storage.history.ArchivingReplicas.REPLICA_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.LogEvent;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.SnapshotFile;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Upload, deletion, scrub and repair of sealed segments. */
+class HistoryArchiveTest {
+    private static final int SEGMENT_COUNT = 10;
+    private static final int LAST_POSITION = SEGMENT_COUNT * RECORDS_PER_SEGMENT + 20;
+    private static final Map<String, String> KEEP_NOTHING = Map.of("history_local_bytes", "0");
+    private static final Map<String, String> SCRUB_OFTEN = Map.of("history_scrub_pause_millis", "5000");
+
+    @Test
+    void uploadsEachSegmentOnceAndKeepsTheConfiguredSize() {
+        var replicas = new ArchivingReplicas(1, Map.of("history_local_bytes", "16384"));
+        var writtenKeys = new ArrayList<String>();
+        replicas.cluster.getArchive().setWriteListener(writtenKeys::add);
+        fill(replicas);
+        assertThat(writtenKeys)
+                .filteredOn(key -> key.matches(".*\\.(segment|summary|marks)"))
+                .hasSize(3 * SEGMENT_COUNT)
+                .doesNotHaveDuplicates();
+        for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+            assertThat(replicas.listLocalSegments(replica).stream()
+                            .mapToInt(replicas.machines.get(replica).getDisk()::getSize)
+                            .sum())
+                    .isBetween(11_000, 16_384);
+            assertThat(replicas.countRecords(replica, 1)).isEqualTo(LAST_POSITION);
+        }
+    }
+
+    @Test
+    void oneReplicaUploadsButDeletesNothing() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        replicas.machines.get(0).crash();
+        replicas.machines.get(1).crash();
+        fill(replicas);
+        assertThat(replicas.openArchive().findEnd()).isEqualTo(new LogCursor(LAST_POSITION, ~LAST_POSITION));
+        assertThat(replicas.listLocalSegments(2)).hasSize(SEGMENT_COUNT + 1);
+    }
+
+    @Test
+    void divergedUploaderIsOverruledAndDeletesNothing() {
+        var replicas = new ArchivingReplicas(3, KEEP_NOTHING);
+        replicas.append(0, LAST_POSITION, Outcome.EXPIRED);
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1);
+        assertThat(replicas.cluster.getLogEvents()).map(LogEvent::name).contains("archive_conflict");
+    }
+
+    @Test
+    void objectDamagedAfterItsConfirmationIsUploadedAgainBeforeTheDeletion() {
+        var replicas = new ArchivingReplicas(4, KEEP_NOTHING);
+        Stream.of(replicas.histories).forEach(history -> history.retainAfter(0));
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1);
+        replicas.cluster.getArchive().getObjects().remove(replicas.getSegmentKey(2));
+        replicas.cluster.getArchive().getObjects().get(replicas.getSegmentKey(5))[100] ^= 1;
+        Stream.of(replicas.histories).forEach(history -> history.retainAfter(LAST_POSITION));
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostLastCopyIsAnErrorThatTheScrubReports(boolean isMissing) {
+        var replicas =
+                new ArchivingReplicas(5, Map.of("history_local_bytes", "0", "history_scrub_pause_millis", "5000"));
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        byte[] intact = objects.remove(replicas.getSegmentKey(3));
+        if (!isMissing) {
+            objects.put(replicas.getSegmentKey(3), objects.get(replicas.getSegmentKey(4)));
+        }
+        replicas.runFor(10);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(-1);
+        assertThat(replicas.countRecords(0, 4 * RECORDS_PER_SEGMENT + 1))
+                .isEqualTo(LAST_POSITION - 4 * RECORDS_PER_SEGMENT);
+        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total"))
+                .isPositive();
+        objects.put(replicas.getSegmentKey(3), intact);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @Test
+    void scrubUploadsALostObjectAgain() {
+        var replicas = new ArchivingReplicas(6, SCRUB_OFTEN);
+        fill(replicas);
+        byte[] intact = replicas.cluster.getArchive().getObjects().remove(replicas.getSegmentKey(7));
+        replicas.runFor(10);
+        assertThat(replicas.cluster.getArchive().readAll(replicas.getSegmentKey(7)))
+                .isEqualTo(intact);
+    }
+
+    @Test
+    void outageShowsAsLagAndDeletesNothing() {
+        var replicas = new ArchivingReplicas(7, KEEP_NOTHING);
+        replicas.cluster.getArchive().setFailureProbability(1);
+        fill(replicas);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+        assertThat(replicas.readMetric(0, "replica_archive_lag_seconds")).isGreaterThan(25);
+        assertThat(replicas.readMetric(0, "disk_days_left")).isBetween(1000.0, 10_000.0);
+        replicas.cluster.getArchive().setFailureProbability(0);
+        replicas.runFor(20);
+        assertThat(replicas.readMetric(0, "replica_archive_lag_seconds")).isZero();
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void archiveStaysLessThanAMinuteBehindWhileTheUploaderIsReplaced(int seed) {
+        var replicas = new ArchivingReplicas(seed, Map.of("archive_interval_millis", "15000"));
+        for (int second = 1; second <= 300; second++) {
+            replicas.appendToAll(second);
+            replicas.runFor(1);
+            if (second == 100) {
+                replicas.machines.get(0).crash();
+            }
+            assertThat(replicas.openArchive().findEnd().position()).isGreaterThan(second - 60);
+        }
+        assertThat(replicas.openArchive().listTails()).hasSizeLessThan(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedSegmentsAreRepairedAlone(boolean hasArchive) {
+        var replicas = new ArchivingReplicas(
+                8, Map.of("archive_url", hasArchive ? "file:/archive" : "", "history_scrub_pause_millis", "5000"));
+        replicas.cluster.getNetwork().setMaxMessageBytes(2048);
+        fill(replicas);
+        List<String> paths = replicas.listLocalSegments(0);
+        replicas.machines.get(0).getDisk().flipBit(paths.get(2), 1000, 0);
+        replicas.machines.get(0).getDisk().delete(paths.get(6));
+        // The first sibling's copy is damaged too.
+        replicas.machines.get(1).getDisk().flipBit(paths.get(2), 2000, 0);
+        if (hasArchive) {
+            replicas.machines.get(1).crash();
+            replicas.machines.get(2).crash();
+        }
+        replicas.runFor(30);
+        assertThat(replicas.readMetric(0, "replica_segment_repairs_total")).isEqualTo(2);
+        assertThat(replicas.listLocalSegments(0)).isEqualTo(paths);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void powerLossAtAnyStepLosesNoRecordAndLeavesNoSegment(int seed) {
+        var replicas = new ArchivingReplicas(seed, KEEP_NOTHING);
+        var random = new Random(seed);
+        SimulatedMachine machine = replicas.machines.get(seed % REPLICA_COUNT);
+        machine.setFailureHandler(failure -> assertThat(failure).isInstanceOf(SimulatedDisk.InjectedCrash.class));
+        for (int round = 1; round <= 30; round++) {
+            machine.getDisk().crashAfterOperations(random.nextInt(1, 60));
+            replicas.appendToAll(100L * round);
+            replicas.runFor(4);
+            machine.losePower();
+            machine.getDisk().cancelPendingFaults();
+            replicas.startReplica(seed % REPLICA_COUNT);
+        }
+        replicas.appendToAll(3000);
+        replicas.runFor(30);
+        assertThat(replicas.countRecords(seed % REPLICA_COUNT, 1)).isEqualTo(3000);
+        assertThat(replicas.listLocalSegments(seed % REPLICA_COUNT)).hasSize(1);
+    }
+
+    @Test
+    void snapshotOmitsArchivedSegments() {
+        var replicas = new ArchivingReplicas(9, Map.of());
+        fill(replicas);
+        var disk = new SimulatedDisk(new Random(0));
+        for (SnapshotFile source : replicas.histories[0].openSnapshotFiles()) {
+            var bytes = new byte[(int) source.byteCount()];
+            source.file().read(0, bytes, 0, bytes.length);
+            try (DiskFile copy = disk.open("history/" + source.name())) {
+                copy.write(0, bytes, 0, bytes.length);
+                History.verifySnapshotFile(copy, source.name(), source.isCanonical());
+            }
+        }
+        replicas.machines.get(1).crash();
+        replicas.machines.get(1).setDisk(disk);
+        replicas.startReplica(1);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    private static void fill(ArchivingReplicas replicas) {
+        replicas.appendToAll(LAST_POSITION);
+        replicas.runFor(30);
+    }
+}
