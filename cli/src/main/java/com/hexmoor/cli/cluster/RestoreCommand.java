@@ -105,12 +105,8 @@ public final class RestoreCommand implements Callable<Integer> {
             command.commandLine()
                     .getErr()
                     .println("copying " + old.ledgers().size() + " ledgers to the new cluster's archive");
-            backup.copyTokens(
-                    target,
-                    backup.getLedgers().parallelStream()
-                            .mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES))
-                            .max()
-                            .orElseThrow());
+            long timeMillis = backup.getLedgers().parallelStream().mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES)).max().orElseThrow();
+backup.copyTokens(target, timeMillis); command.commandLine().getErr().println("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
             return cluster;
         });
         command.commandLine().getOut().println("restored at position " + position);
