@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,8 +106,14 @@ public final class RestoreCommand implements Callable<Integer> {
             command.commandLine()
                     .getErr()
                     .println("copying " + old.ledgers().size() + " ledgers to the new cluster's archive");
-            long timeMillis = backup.getLedgers().parallelStream().mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES)).max().orElseThrow();
-backup.copyTokens(target, timeMillis); command.commandLine().getErr().println("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
+            long timeMillis = backup.getLedgers().parallelStream()
+                    .mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES))
+                    .max()
+                    .orElseThrow();
+            backup.copyTokens(target, timeMillis);
+            command.commandLine()
+                    .getErr()
+                    .println("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
             return cluster;
         });
         command.commandLine().getOut().println("restored at position " + position);

@@ -1,0 +1,33 @@
+# Restoring from the archive
+
+**Problem.** There was no backup, and a copy of the data directories taken under load did not start. A restore needs one
+position on all ledgers, with the accounts, ids and history of exactly that position.
+
+None of the rejected options was built; their figures are arithmetic.
+
+| Starting state | Verdict |
+|---|---|
+| A common checkpoint every minute | 240 MB a minute for 30 million accounts, even when nearly idle, and it has no ids |
+| A common checkpoint, with the hot ids indexed again from the history | A second way to build the id index, over up to a whole id budget of records |
+| One replica's snapshot, and then the archived records | Chosen. The download and the replay are those of an ordinary recovery. Without an intact snapshot, replay from position 0 gives the same state. |
+
+A snapshot's checkpoint has undecided operations, and no other ledger will publish their reads again. The records
+therefore start at its oldest undecided operation, and the loader takes those outcomes from them.
+
+The position need not end a batch: any prefix of the order is a valid state, and the new log starts its own checksum chain there. It
+also starts at that position's batch time, or a slow clock on the new machines would make times decrease.
+
+| The new cluster's archive | Verdict |
+|---|---|
+| The old one | A ledger that was ahead has segments beyond the position, under the names that the new cluster would write |
+| Its own, with reads falling back to the old | Takes constant time, but a local cluster's archive is inside the old directory, whose deletion would then lose history |
+| A copy | Chosen. It takes time in proportion to the archive, and lets a restore be rehearsed beside the running cluster. |
+
+The nodes load their own state, because the command does not run on their machines.
+
+## Common checkpoints
+
+Capturing the accounts makes a replica execute inline for the length of a table scan. If all did so at one position, no zone
+could hide it, so only one does, in rotation. That one may be diverged, so the others publish their account hash, which costs no
+scan. At 2^24 positions, 30 million accounts add 14 bytes to each transfer's share of the archive; keeping every eighth old one
+leaves 1.8.
