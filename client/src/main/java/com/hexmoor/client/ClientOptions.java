@@ -13,6 +13,8 @@ import java.time.Duration;
  * @param maxPendingBytes the memory for unanswered calls, above which a new call blocks
  * @param monotonicReads whether reads use the highest position seen instead of asking the sequencer. They then work
  *     without a sequencer and never go backwards, but may miss another client's latest writes.
+ * @param slowGatewayThreshold how long a round trip to the sequencer through a gateway may take before the client looks
+ *     for one that is faster by as much; at least 50 ms applies
  */
 public record ClientOptions(
         Duration timeout,
@@ -20,7 +22,8 @@ public record ClientOptions(
         boolean retryRefusals,
         int preferredGateway,
         long maxPendingBytes,
-        boolean monotonicReads) {
+        boolean monotonicReads,
+        Duration slowGatewayThreshold) {
     public static final int RANDOM_GATEWAY = -1;
     public static final ClientOptions DEFAULTS =
             new ClientOptions(Duration.ofSeconds(10), Duration.ofMillis(750), true, RANDOM_GATEWAY, 64 << 20, false);
@@ -28,31 +31,78 @@ public record ClientOptions(
     public ClientOptions {
         checkPositive("timeout", timeout);
         checkPositive("failoverTimeout", failoverTimeout);
+        checkPositive("slowGatewayThreshold", slowGatewayThreshold);
+    }
+
+    /** Creates options with the default slowGatewayThreshold. */
+    public ClientOptions(
+            Duration timeout,
+            Duration failoverTimeout,
+            boolean retryRefusals,
+            int preferredGateway,
+            long maxPendingBytes,
+            boolean monotonicReads) {
+        this(
+                timeout,
+                failoverTimeout,
+                retryRefusals,
+                preferredGateway,
+                maxPendingBytes,
+                monotonicReads,
+                Duration.ofMillis(50));
     }
 
     public ClientOptions withTimeout(Duration value) {
         return new ClientOptions(
-                value, failoverTimeout, retryRefusals, preferredGateway, maxPendingBytes, monotonicReads);
+                value,
+                failoverTimeout,
+                retryRefusals,
+                preferredGateway,
+                maxPendingBytes,
+                monotonicReads,
+                slowGatewayThreshold);
     }
 
     public ClientOptions withFailoverTimeout(Duration value) {
-        return new ClientOptions(timeout, value, retryRefusals, preferredGateway, maxPendingBytes, monotonicReads);
+        return new ClientOptions(
+                timeout, value, retryRefusals, preferredGateway, maxPendingBytes, monotonicReads, slowGatewayThreshold);
     }
 
     public ClientOptions withRetryRefusals(boolean value) {
-        return new ClientOptions(timeout, failoverTimeout, value, preferredGateway, maxPendingBytes, monotonicReads);
+        return new ClientOptions(
+                timeout,
+                failoverTimeout,
+                value,
+                preferredGateway,
+                maxPendingBytes,
+                monotonicReads,
+                slowGatewayThreshold);
     }
 
     public ClientOptions withPreferredGateway(int value) {
-        return new ClientOptions(timeout, failoverTimeout, retryRefusals, value, maxPendingBytes, monotonicReads);
+        return new ClientOptions(
+                timeout, failoverTimeout, retryRefusals, value, maxPendingBytes, monotonicReads, slowGatewayThreshold);
     }
 
     public ClientOptions withMaxPendingBytes(long value) {
-        return new ClientOptions(timeout, failoverTimeout, retryRefusals, preferredGateway, value, monotonicReads);
+        return new ClientOptions(
+                timeout, failoverTimeout, retryRefusals, preferredGateway, value, monotonicReads, slowGatewayThreshold);
     }
 
     public ClientOptions withMonotonicReads(boolean value) {
-        return new ClientOptions(timeout, failoverTimeout, retryRefusals, preferredGateway, maxPendingBytes, value);
+        return new ClientOptions(
+                timeout,
+                failoverTimeout,
+                retryRefusals,
+                preferredGateway,
+                maxPendingBytes,
+                value,
+                slowGatewayThreshold);
+    }
+
+    public ClientOptions withSlowGatewayThreshold(Duration value) {
+        return new ClientOptions(
+                timeout, failoverTimeout, retryRefusals, preferredGateway, maxPendingBytes, monotonicReads, value);
     }
 
     private static void checkPositive(String name, Duration value) {

@@ -50,6 +50,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private long progressNanos;
     private Refusal latestRefusal = PendingCalls.NO_ANSWER;
     private boolean isSequencerUnreachable;
+    private boolean isGatewayStopping;
 
     ClientSession(
             GatewayTransport transport,
@@ -63,7 +64,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         this.clock = clock;
         retryRefusals = options.retryRefusals();
         connectSchedule = new RetrySchedule(clock.getAsLong(), options.timeout().toNanos());
-        connector = new GatewayConnector(transport, token, options, firstGateway, windowBytes, this);
+        connector = new GatewayConnector(transport, token, options, firstGateway, windowBytes, clock.getAsLong(), this);
         queue = new SendQueue(connector);
     }
 
@@ -85,7 +86,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     /** Returns true while {@link #onTick} must be called. */
     boolean hasPendingCalls() {
-        return !calls.isEmpty() || !firstConnection.isDone();
+        return !calls.isEmpty() || !firstConnection.isDone() || connector.needsTicks();
     }
 
     void addBatch(PendingBatch batch) {
@@ -149,14 +150,41 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         connectedNanos = nowNanos;
         progressNanos = nowNanos;
         isSequencerUnreachable = false;
-        if (welcome.ledgers().size() > ledgers.getCodes().size()) {
-            ledgers = new LedgerCodes(welcome.ledgers());
-        }
+        isGatewayStopping = false;
+        onWelcome(welcome);
         queue.addResends(calls.streamUnsentBatches());
         calls.getRequests().forEach(queue::addDelayedRequest);
         queue.releaseDueRequests(nowNanos);
         flush();
         firstConnection.complete(null);
+    }
+
+    @Override
+    public void onWelcome(Welcome welcome) {
+        if (welcome.ledgers().size() > ledgers.getCodes().size()) {
+            ledgers = new LedgerCodes(welcome.ledgers());
+        }
+    }
+
+    @Override
+    public boolean canResendCalls() {
+        return calls.getRequests().stream().allMatch(PendingRequest::isIdempotent);
+    }
+
+    /** An outcome holds for every attempt, but an error says nothing about the attempt on the current connection. */
+    @Override
+    public void onDrainedResults(ByteReader body) {
+        nowNanos = clock.getAsLong();
+        ResultFrame.decode(body, new ResultFrame.Handler() {
+            @Override
+            public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
+                ClientSession.this.onOutcome(operationNumber, outcome, position, timeMillis);
+            }
+
+            @Override
+            public void onError(long operationNumber, ErrorCode code, String message) {}
+        });
+        flush();
     }
 
     @Override
@@ -182,6 +210,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         nowNanos = clock.getAsLong();
         if (type == FrameType.RESULTS) {
             ResultFrame.decode(body, this);
+            if (isGatewayStopping && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
+                startRound(true);
+            }
         } else if (type == FrameType.REPLY) {
             handleReply(ReplyFrame.decode(body));
         } else if (type == FrameType.RESUMED) {
@@ -215,7 +246,8 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         boolean isRetried = false;
         if (batch != null && index >= 0) {
-            isRetried = batch.handleRefusal(index, recordRefusal(code, message), retryRefusals, nowNanos);
+            isRetried = batch.handleRefusal(
+                    index, recordRefusal(code, message), retryRefusals || isGatewayStopping, nowNanos);
             calls.settleBatch(batch);
         }
         // The gateway has set a fence even if this operation is not retried.
@@ -233,8 +265,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (frame.reply() instanceof Reply.Failure failure) {
             Refusal refusal = recordRefusal(failure.code(), failure.message());
             request.latestRefusal = refusal;
-            boolean canRetry =
-                    retryRefusals && request.isIdempotent() && refusal.code().isRetryable();
+            boolean canRetry = (retryRefusals || isGatewayStopping)
+                    && request.isIdempotent()
+                    && refusal.code().isRetryable();
             if (canRetry && request.schedule.scheduleRetry(nowNanos)) {
                 queue.addDelayedRequest(request);
             } else {
@@ -262,6 +295,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (latestRefusal.code() != resultCode || !latestRefusal.message().equals(message)) {
             latestRefusal = new Refusal(resultCode, message);
         }
+        isGatewayStopping |= message.equals(Reply.Failure.SHUTTING_DOWN.message()) && connector.hasAlternative();
         return latestRefusal;
     }
 
@@ -273,10 +307,12 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         if (!connector.hasAlternative() || !rounds.isIdle()) {
             return;
         }
-        if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
+        if (isGatewayStopping) {
+            connector.disconnect("it is shutting down");
+        } else if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
             connector.disconnect("it reaches no sequencer");
         } else if (calls.hasBatches() && nowNanos - progressNanos >= STALL_NANOS) {
-            connector.disconnect("it completes no operation");
+            connector.abandonGateway("it completes no operation");
         }
     }
 

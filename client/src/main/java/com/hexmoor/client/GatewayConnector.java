@@ -3,44 +3,49 @@ package com.hexmoor.client;
 import com.hexmoor.client.PendingBatch.Refusal;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one authenticated connection to some gateway. A slow handshake is hedged with the next gateway's, and the
  * first to finish wins. Time is counted in ticks, so that a pause of this process is not blamed on the gateway.
  */
-final class GatewayConnector {
+final class GatewayConnector implements GatewayConnection.Owner {
     static final int TICK_MILLIS = 25;
 
-    private static final int PING_TICKS = 100 / TICK_MILLIS;
+    static final int PING_TICKS = 100 / TICK_MILLIS;
     private static final int RECONNECT_TICKS = 100 / TICK_MILLIS;
     private static final int HANDSHAKE_TICKS = 10_000 / TICK_MILLIS;
+
+    private static final int DRAIN_TICKS = 500 / TICK_MILLIS;
 
     /** With no other gateway to use, a new connection helps only if the old one was silently dropped. */
     private static final int SOLE_GATEWAY_TIMEOUT_FACTOR = 10;
 
     private final GatewayTransport transport;
-    private final String token;
-    private final boolean fencesRefusals;
+    private final Hello hello;
+    private final GatewaySelector selector;
     private final Handler handler;
-    private final int gatewayCount;
     private final int failoverTicks;
     private final int windowBytes;
-    private final List<Attempt> handshakes = new ArrayList<>();
+    private final List<GatewayConnection> handshakes = new ArrayList<>();
     /** The failures by gateway index since the last success or the last complete round. */
     private final Map<Integer, Refusal> failures = new HashMap<>();
 
-    private @Nullable Attempt current;
+    private @Nullable GatewayConnection current;
+
+    /** The connection before a move. Its outcomes arrive sooner than those of the resent operations, and as no duplicates. */
+    private @Nullable GatewayConnection draining;
+
+    private int drainTicks;
     private Refusal latestFailure =
             new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "no gateway answered before the deadline");
     private int nextGateway;
@@ -50,7 +55,16 @@ final class GatewayConnector {
     interface Handler {
         void onConnected(Welcome welcome);
 
+        /** The ledgers or gateways have changed. */
+        void onWelcome(Welcome welcome);
+
         void onFrame(int type, ByteReader body);
+
+        /** Handles a RESULTS frame of the previous connection. */
+        void onDrainedResults(ByteReader body);
+
+        /** Returns whether every unanswered call may be sent again. */
+        boolean canResendCalls();
 
         void onDisconnected();
 
@@ -64,16 +78,17 @@ final class GatewayConnector {
             ClientOptions options,
             int firstGateway,
             int windowBytes,
+            long seed,
             Handler handler) {
         this.windowBytes = windowBytes;
         this.transport = transport;
-        this.token = token;
-        fencesRefusals = options.retryRefusals();
+        hello = new Hello(Hello.VERSION, token, options.retryRefusals());
         this.handler = handler;
-        gatewayCount = transport.getGatewayNames().size();
-        nextGateway = Math.floorMod(firstGateway, gatewayCount);
+        nextGateway = Math.floorMod(firstGateway, getGatewayCount());
+        selector = new GatewaySelector(
+                this::getGatewayCount, this::openConnection, nextGateway, options.slowGatewayThreshold(), seed);
         long timeoutMillis =
-                options.failoverTimeout().toMillis() * (gatewayCount == 1 ? SOLE_GATEWAY_TIMEOUT_FACTOR : 1);
+                options.failoverTimeout().toMillis() * (getGatewayCount() == 1 ? SOLE_GATEWAY_TIMEOUT_FACTOR : 1);
         failoverTicks = (int) Math.min(Integer.MAX_VALUE, Math.max(2 * PING_TICKS, timeoutMillis / TICK_MILLIS));
     }
 
@@ -82,7 +97,12 @@ final class GatewayConnector {
     }
 
     boolean hasAlternative() {
-        return gatewayCount > 1;
+        return getGatewayCount() > 1;
+    }
+
+    /** Returns whether a second connection is open, which only {@link #onTick} closes. */
+    boolean needsTicks() {
+        return draining != null || selector.isComparing();
     }
 
     Refusal getLatestFailure() {
@@ -95,27 +115,25 @@ final class GatewayConnector {
 
     void send(ByteWriter frame) {
         if (current != null) {
-            current.connection.send(frame);
-            if (current.window.addFrame(frame.getLength())) {
-                current.sendPing();
-            }
+            current.send(frame);
+            selector.addSentBytes(frame.getLength());
         }
     }
 
     void flush() {
         if (current != null) {
-            current.connection.flush();
+            current.flush();
         }
     }
 
     /** Starts a handshake if there is no connection and one is due. */
     void connectIfDue() {
-        for (int skipped = 0; current == null && ticksUntilNextAttempt <= 0 && skipped < gatewayCount; skipped++) {
+        for (int skipped = 0; current == null && ticksUntilNextAttempt <= 0 && skipped < getGatewayCount(); skipped++) {
             int gateway = nextGateway;
-            nextGateway = (gateway + 1) % gatewayCount;
+            nextGateway = (gateway + 1) % getGatewayCount();
             if (handshakes.stream().noneMatch(attempt -> attempt.gateway == gateway)) {
                 ticksUntilNextAttempt = failoverTicks;
-                handshakes.add(new Attempt(gateway));
+                handshakes.add(openConnection(gateway));
             }
         }
     }
@@ -123,18 +141,27 @@ final class GatewayConnector {
     /** Runs the timers. It is called only while some call is unanswered, so an idle client sends nothing. */
     void onTick() {
         ticksUntilNextAttempt = Math.max(0, ticksUntilNextAttempt - 1);
-        for (Attempt attempt : List.copyOf(handshakes)) {
-            if (++attempt.silentTicks >= HANDSHAKE_TICKS) {
+        for (GatewayConnection attempt : List.copyOf(handshakes)) {
+            attempt.onTick();
+            if (attempt.getSilentTicks() >= HANDSHAKE_TICKS) {
                 attempt.onClosed("the handshake timed out");
             }
         }
         if (current != null) {
-            int silentTicks = ++current.silentTicks;
+            current.onTick();
+            int silentTicks = current.getSilentTicks();
             if (silentTicks == PING_TICKS) {
                 current.sendPing();
             } else if (silentTicks >= failoverTicks) {
                 disconnect("no answer for " + silentTicks * TICK_MILLIS + " ms");
             }
+        }
+        if (draining != null && ++drainTicks >= DRAIN_TICKS) {
+            closeDraining();
+        }
+        GatewayConnection replacement = current == null ? null : selector.onTick(current);
+        if (replacement != null) {
+            moveTo(replacement);
         }
         connectIfDue();
     }
@@ -146,43 +173,109 @@ final class GatewayConnector {
         }
     }
 
+    /** Leaves the current gateway, and does not return to it while another works. */
+    void abandonGateway(String reason) {
+        if (current != null) {
+            selector.avoidGateway(current.gateway);
+            disconnect(reason);
+        }
+    }
+
     void close() {
         closeHandshakes();
+        closeDraining();
+        selector.cancelComparisons();
         if (current != null) {
-            current.closeConnection();
+            current.close();
             current = null;
         }
         transport.close();
     }
 
+    @Override
+    public void onWelcome(GatewayConnection connection, Welcome welcome) {
+        transport.addGateways(welcome.gateways());
+        if (handshakes.remove(connection)) {
+            closeHandshakes();
+            adoptConnection(connection, welcome);
+        } else if (connection.equals(current)) {
+            handler.onWelcome(welcome);
+        } else {
+            selector.onCandidateWelcomed();
+        }
+    }
+
+    @Override
+    public void onFrame(GatewayConnection connection, int type, ByteReader body) {
+        if (connection.equals(current)) {
+            handler.onFrame(type, body);
+        } else if (connection.equals(draining) && type == FrameType.RESULTS) {
+            handler.onDrainedResults(body);
+        }
+    }
+
+    @Override
+    public void onFailure(GatewayConnection connection, ResultCode code, String reason) {
+        if (connection.equals(current) || handshakes.contains(connection)) {
+            handleFailure(connection, code, reason);
+        }
+    }
+
+    private int getGatewayCount() {
+        return transport.getGatewayNames().size();
+    }
+
+    private GatewayConnection openConnection(int gateway) {
+        return new GatewayConnection(transport, gateway, hello, windowBytes, this);
+    }
+
+    /** Like a failover, this resends every unanswered call in order before any new one. */
+    private void moveTo(GatewayConnection replacement) {
+        if (!handler.canResendCalls()) {
+            replacement.close();
+            return;
+        }
+        closeDraining();
+        draining = current;
+        drainTicks = 0;
+        current = replacement;
+        handler.onDisconnected();
+        adoptConnection(replacement, Objects.requireNonNull(replacement.getWelcome()));
+    }
+
+    private void closeDraining() {
+        if (draining != null) {
+            draining.close();
+            draining = null;
+        }
+    }
+
     private void closeHandshakes() {
-        handshakes.forEach(Attempt::closeConnection);
+        handshakes.forEach(GatewayConnection::close);
         handshakes.clear();
     }
 
-    private void acceptWelcome(Attempt attempt, Welcome welcome) {
-        handshakes.remove(attempt);
-        closeHandshakes();
+    private void adoptConnection(GatewayConnection attempt, Welcome welcome) {
         failures.clear();
         current = attempt;
-        nextGateway = (attempt.gateway + 1) % gatewayCount;
-        handler.onConnected(welcome);
+        nextGateway = (attempt.gateway + 1) % getGatewayCount();
+        selector.watchConnection(() -> handler.onConnected(welcome));
     }
 
-    private void handleFailure(Attempt attempt, ResultCode code, String reason) {
-        attempt.closeConnection();
+    private void handleFailure(GatewayConnection attempt, ResultCode code, String reason) {
         String prefix = code == ResultCode.GATEWAY_UNAVAILABLE
                 ? "gateway " + transport.getGatewayNames().get(attempt.gateway) + ": "
                 : "";
         latestFailure = new Refusal(code, prefix + reason);
         ticksUntilNextAttempt = 0;
         if (!handshakes.remove(attempt)) {
+            selector.cancelComparisons();
             current = null;
             handler.onDisconnected();
             return;
         }
         failures.put(attempt.gateway, latestFailure);
-        if (failures.size() < gatewayCount) {
+        if (failures.size() < getGatewayCount()) {
             ticksUntilNextAttempt = failures.containsKey(nextGateway) ? RECONNECT_TICKS : 0;
             connectIfDue();
             return;
@@ -194,66 +287,5 @@ final class GatewayConnector {
         failures.clear();
         ticksUntilNextAttempt = RECONNECT_TICKS;
         handler.onAllGatewaysFailed(latestFailure);
-    }
-
-    /** One connection, from its handshake on. */
-    private final class Attempt implements GatewayTransport.Listener {
-        final int gateway;
-        final GatewayTransport.Connection connection;
-        final SendWindow window = new SendWindow(windowBytes);
-        int silentTicks;
-        private boolean isWelcomed;
-        private boolean isClosed;
-
-        Attempt(int gateway) {
-            this.gateway = gateway;
-            connection = transport.connect(gateway, this);
-            ByteWriter hello = new ByteWriter();
-            new Hello(Hello.VERSION, token, fencesRefusals).encode(hello);
-            connection.send(hello);
-            connection.flush();
-        }
-
-        @Override
-        public void onFrame(ByteReader frame) {
-            if (isClosed) {
-                return;
-            }
-            silentTicks = 0;
-            try {
-                int type = frame.readByte();
-                if (type == FrameType.GOODBYE) {
-                    Reply.Failure failure = Reply.Failure.decodeBody(frame);
-                    handleFailure(this, ResultCode.fromError(failure.code()), failure.message());
-                } else if (isWelcomed) {
-                    if (type == FrameType.PONG) {
-                        window.onPong();
-                    }
-                    handler.onFrame(type, frame);
-                } else if (type == FrameType.WELCOME) {
-                    isWelcomed = true;
-                    acceptWelcome(this, Welcome.decode(frame));
-                }
-            } catch (MalformedDataException e) {
-                onClosed("malformed frame: " + e.getMessage());
-            }
-        }
-
-        @Override
-        public void onClosed(String reason) {
-            if (!isClosed) {
-                handleFailure(this, ResultCode.GATEWAY_UNAVAILABLE, reason);
-            }
-        }
-
-        void sendPing() {
-            window.addPing();
-            connection.send(new ByteWriter(1).writeByte(FrameType.PING));
-        }
-
-        void closeConnection() {
-            isClosed = true;
-            connection.close();
-        }
     }
 }

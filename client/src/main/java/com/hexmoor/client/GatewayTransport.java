@@ -9,6 +9,9 @@ public interface GatewayTransport {
     /** Returns a name for each gateway, for error messages. */
     List<String> getGatewayNames();
 
+    /** Offers the cluster's gateways, as host:port. The transport may append those that it lacks to its own. */
+    default void addGateways(List<String> advertisedEndpoints) {}
+
     /** Starts a connection. Frames may be sent at once. The listener is never called from inside this method. */
     Connection connect(int gatewayIndex, Listener listener);
 

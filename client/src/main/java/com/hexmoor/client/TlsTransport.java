@@ -21,6 +21,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -37,7 +39,7 @@ final class TlsTransport implements GatewayTransport {
 
     /** Uses sharedEventLoop, or if it is null a thread that ends with this transport. */
     TlsTransport(ClientConfig config, @Nullable EventLoop sharedEventLoop) {
-        endpoints = config.endpoints();
+        endpoints = new ArrayList<>(config.endpoints());
         tlsContext = createTlsContext(config.caFile());
         ownsEventLoop = sharedEventLoop == null;
         eventLoop = sharedEventLoop == null ? createEventLoop() : sharedEventLoop;
@@ -64,6 +66,16 @@ final class TlsTransport implements GatewayTransport {
     @Override
     public List<String> getGatewayNames() {
         return endpoints;
+    }
+
+    /** One endpoint pins a client to its gateway, and a client that uses other addresses may not reach the advertised ones. */
+    @Override
+    public void addGateways(List<String> advertisedEndpoints) {
+        if (endpoints.size() > 1 && !Collections.disjoint(endpoints, advertisedEndpoints)) {
+            endpoints.addAll(advertisedEndpoints.stream()
+                    .filter(endpoint -> !endpoints.contains(endpoint))
+                    .toList());
+        }
     }
 
     @Override

@@ -29,6 +29,7 @@ class ClientSessionTest implements ResultListener {
     private FakeGateways gateways;
     private ClientSession session;
     private long nowNanos;
+    private long lastId;
     private int timeoutMillis = TIMEOUT_MILLIS;
     private int windowBytes = SendWindow.DEFAULT_BYTES;
 
@@ -60,6 +61,110 @@ class ClientSessionTest implements ResultListener {
         assertThat(paused.isClosed).isTrue();
         assertThat(results).isEmpty();
         assertThat(gateways.getLastLink().sendWelcome().receivedIds).containsExactly(1L);
+    }
+
+    @Test
+    void movesFromASlowGatewayInOrderAndReportsEachResultOnce() {
+        FakeGateways.Link slow = connect(3, true);
+        runTraffic(150, 0);
+        FakeGateways.Link fast = gateways.getLastLink();
+
+        assertThat(fast.gateway).isNotZero();
+        assertThat(fast.receivedIds)
+                .isEqualTo(LongStream.rangeClosed(1, lastId).boxed().toList());
+        slow.sendCommit(1);
+        slow.sendError(2, ErrorCode.FORBIDDEN);
+        assertThat(results).containsOnlyKeys(1L);
+        fast.receivedIds.forEach(fast::sendCommit);
+        assertThat(results.values()).hasSize((int) lastId).containsOnly(ResultCode.COMMITTED);
+        advanceTime(500, true);
+        assertThat(slow.isClosed).isTrue();
+        assertThat(session.hasPendingCalls()).isFalse();
+    }
+
+    @Test
+    void triesAnotherCandidateIfOneIsSilent() {
+        for (int silentGateway : List.of(1, 2)) {
+            nowNanos = 0;
+            connect(3, true);
+            runTraffic(250, 0, silentGateway);
+
+            assertThat(gateways.links)
+                    .filteredOn(link -> link.receivedIds.contains(lastId))
+                    .extracting(link -> link.gateway)
+                    .containsExactly(3 - silentGateway);
+        }
+    }
+
+    @Test
+    void staysWhenEveryGatewayIsEquallySlow() {
+        timeoutMillis = 60_000;
+        FakeGateways.Link first = connect(2, true);
+        for (int round = 0; round < 50; round++) {
+            runTraffic(200, 0, 1);
+            first.sendCommit(lastId);
+            answerLinks();
+        }
+
+        assertThat(gateways.links)
+                .hasSizeBetween(2, 7)
+                .filteredOn(link -> !link.receivedIds.isEmpty())
+                .containsExactly(first);
+    }
+
+    @Test
+    void retryBudgetDelaysASecondMove() {
+        timeoutMillis = 60_000;
+        connect(2, true);
+        runTraffic(150, 0);
+        FakeGateways.Link second = gateways.getLastLink();
+        int resentCount = second.receivedIds.size();
+
+        while (gateways.getLastLink().equals(second)) {
+            runTraffic(GatewayConnector.TICK_MILLIS, 1);
+            second.sendCommit(lastId);
+        }
+
+        assertThat(second.receivedIds).hasSizeBetween(10 * resentCount, 12 * resentCount);
+    }
+
+    @Test
+    void returnsToItsFirstGatewayOnceThatIsFastAgain() {
+        timeoutMillis = 60_000;
+        connect(2, true);
+        runTraffic(150, 0);
+        FakeGateways.Link second = gateways.getLastLink();
+
+        while (second.receivedIds.contains(lastId) && nowNanos < TimeUnit.SECONDS.toNanos(11)) {
+            second.sendCommit(lastId);
+            runTraffic(GatewayConnector.TICK_MILLIS);
+        }
+
+        assertThat(gateways.links).extracting(link -> link.gateway).containsExactly(0, 1, 0);
+        assertThat(gateways.getLastLink().receivedIds).isSorted().contains(1L, lastId);
+    }
+
+    @Test
+    void resendsElsewhereWhatAStoppingGatewayRefuses() {
+        FakeGateways.Link stopping = connect(2, false);
+        advanceTime(1000, true);
+        submit(1, 2);
+        stopping.sendFailure(2, Reply.Failure.SHUTTING_DOWN);
+        submit(3);
+        stopping.answerResume();
+
+        assertThat(gateways.getLastLink().sendWelcome().receivedIds).containsExactly(1L, 2L, 3L);
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void learnsALedgerFromALaterWelcomeWithoutResending() {
+        FakeGateways.Link link = connect(1, true);
+        submit(1);
+        link.sendWelcome(List.of("USD", "CHF"));
+
+        assertThat(session.getLedgers().getCodes()).containsExactly("USD", "CHF");
+        assertThat(link.receivedIds).containsExactly(1L);
     }
 
     @Test
@@ -354,6 +459,23 @@ class ClientSessionTest implements ResultListener {
 
     private RetrySchedule createSchedule() {
         return new RetrySchedule(nowNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    }
+
+    /** Submits 50 transfers in each tick. */
+    private void runTraffic(int millis, Integer... silentGateways) {
+        for (int elapsed = 0; elapsed < millis; elapsed += GatewayConnector.TICK_MILLIS) {
+            submit(LongStream.generate(() -> ++lastId).limit(50).toArray());
+            advanceTime(GatewayConnector.TICK_MILLIS, false);
+            answerLinks(silentGateways);
+        }
+    }
+
+    private void answerLinks(Integer... silentGateways) {
+        List<FakeGateways.Link> links = gateways.links.stream()
+                .filter(link -> !List.of(silentGateways).contains(link.gateway))
+                .toList();
+        links.stream().filter(link -> !link.isWelcomed).forEach(FakeGateways.Link::sendWelcome);
+        links.forEach(FakeGateways.Link::answerControlFrames);
     }
 
     private void advanceTime(int millis, boolean answersPings) {

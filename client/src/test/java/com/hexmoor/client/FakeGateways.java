@@ -52,9 +52,11 @@ final class FakeGateways implements GatewayTransport {
         final Listener listener;
         final List<Long> receivedIds = new ArrayList<>();
         final List<RequestFrame> requests = new ArrayList<>();
+        final List<RequestFrame> probes = new ArrayList<>();
         int unansweredPingCount;
         boolean isResumePending;
         boolean isClosed;
+        boolean isWelcomed;
         private final Map<Long, Long> numbersById = new HashMap<>();
 
         Link(int gateway, Listener listener) {
@@ -67,7 +69,10 @@ final class FakeGateways implements GatewayTransport {
             ByteReader in = new ByteReader(frame.toByteArray());
             switch (in.readByte()) {
                 case FrameType.SUBMIT -> receiveOperations(in);
-                case FrameType.REQUEST -> requests.add(RequestFrame.decode(in));
+                case FrameType.REQUEST -> {
+                    RequestFrame request = RequestFrame.decode(in);
+                    (request.requestId() > GatewayConnection.PROBE_ID_BASE ? probes : requests).add(request);
+                }
                 case FrameType.PING -> unansweredPingCount++;
                 case FrameType.RESUME -> isResumePending = true;
                 default -> {}
@@ -83,7 +88,12 @@ final class FakeGateways implements GatewayTransport {
         }
 
         Link sendWelcome() {
-            sendFrame(new Welcome(List.of("USD"), "admin", TokenRole.ADMIN, List.of())::encode);
+            return sendWelcome(List.of("USD"));
+        }
+
+        Link sendWelcome(List<String> ledgers) {
+            isWelcomed = true;
+            sendFrame(new Welcome(ledgers, "admin", TokenRole.ADMIN, List.of())::encode);
             return this;
         }
 
@@ -91,7 +101,14 @@ final class FakeGateways implements GatewayTransport {
             sendFrame(out -> new Reply.Failure(code, "goodbye").encodeBody(out.writeByte(FrameType.GOODBYE)));
         }
 
+        void answerProbes() {
+            while (!probes.isEmpty()) {
+                sendFrame(new ReplyFrame(probes.remove(0).requestId(), new Reply.Position(0))::encode);
+            }
+        }
+
         void answerControlFrames() {
+            answerProbes();
             answerResume();
             while (unansweredPingCount > 0) {
                 answerOnePing();
@@ -118,8 +135,12 @@ final class FakeGateways implements GatewayTransport {
         }
 
         void sendError(long id, ErrorCode code) {
+            sendFailure(id, new Reply.Failure(code, "error"));
+        }
+
+        void sendFailure(long id, Reply.Failure failure) {
             var results = new ResultFrame();
-            results.addError(numbersById.get(id), new Reply.Failure(code, "error"));
+            results.addError(numbersById.get(id), failure);
             sendFrame(out -> out.writeBytes(results.getFrame()));
         }
 

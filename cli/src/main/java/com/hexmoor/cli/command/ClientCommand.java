@@ -50,7 +50,11 @@ public abstract class ClientCommand implements Callable<Integer> {
         checkOption(
                 timeoutMillis > 0 && timeoutMillis <= FrameLimits.MAX_TIMEOUT_MILLIS,
                 "--timeout-ms must be from 1 to " + FrameLimits.MAX_TIMEOUT_MILLIS);
-        ClientOptions options = ClientOptions.DEFAULTS.withTimeout(getTimeout()).withMaxPendingBytes(MAX_PENDING_BYTES);
+        // A move between gateways reports the resent operations as duplicates, and commands need no low latency.
+        ClientOptions options = ClientOptions.DEFAULTS
+                .withSlowGatewayThreshold(Duration.ofSeconds(1))
+                .withTimeout(getTimeout())
+                .withMaxPendingBytes(MAX_PENDING_BYTES);
         try (HexmoorClient client = HexmoorClient.connect(loadConfig(), options)) {
             runCommand(client);
         } catch (OutOfMemoryError e) {

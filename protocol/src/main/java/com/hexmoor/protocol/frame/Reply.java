@@ -37,6 +37,9 @@ public sealed interface Reply {
 
     /** A request's error, or in a GOODBYE frame the reason for closing the connection. */
     record Failure(ErrorCode code, String message) implements Reply {
+        /** A stopping gateway refuses everything with this, and a client should use another. */
+        public static final Failure SHUTTING_DOWN = new Failure(ErrorCode.OVERLOADED, "the gateway is shutting down");
+
         private static final int KIND = 0;
 
         @Override

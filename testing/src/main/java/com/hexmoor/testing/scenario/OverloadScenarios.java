@@ -208,7 +208,7 @@ final class OverloadScenarios {
         return capacity;
     }
 
-    private ClientConfig prepareCluster() throws IOException, InterruptedException {
+    ClientConfig prepareCluster() throws IOException, InterruptedException {
         Path directory = options.clusterDirectory != null
                 ? options.clusterDirectory
                 : context.prepareCluster(ScenarioContext.Profile.DEFAULT).directory;

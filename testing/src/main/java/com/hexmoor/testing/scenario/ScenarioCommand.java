@@ -31,6 +31,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         STEADY_LOAD,
         LOW_BALANCES,
         LEADER_FAILURE,
+        SLOW_GATEWAY,
         ROLLING_RESTART,
         RETURNING_NODES,
         REPLICA_RECOVERY,
@@ -39,6 +40,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         BURST,
         FX_BURST,
         NOISY_MEMBER,
+        NOISY_HTTP,
         SCHEDULING_RULES;
 
         @Override
@@ -93,6 +95,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case STEADY_LOAD -> longRuns.runSteadyLoad();
                 case LOW_BALANCES -> faults.failWithLowBalances();
                 case LEADER_FAILURE -> faults.failLeader();
+                case SLOW_GATEWAY -> new GatewayScenarios(context).slowDownGateway();
                 case ROLLING_RESTART -> faults.restartZones();
                 case RETURNING_NODES -> faults.resumePausedNodes();
                 case REPLICA_RECOVERY -> faults.recoverReplica();
@@ -100,6 +103,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 case OVERLOAD -> capacities.overloadCluster();
                 case BURST -> overloads.sendBurst(false);
                 case FX_BURST -> overloads.sendBurst(true);
+                case NOISY_HTTP -> new HttpScenarios(context, overloads.prepareCluster()).runNoisyClients();
                 case NOISY_MEMBER -> overloads.runNoisyMember();
                 case SCHEDULING_RULES -> capacities.compareSchedulingRules();
             }

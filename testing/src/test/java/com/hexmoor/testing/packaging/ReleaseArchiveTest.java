@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -81,6 +82,18 @@ class ReleaseArchiveTest {
                     .contains("committed 30");
         } finally {
             runProgram(release + "/bin/hexmoor", "cluster", "stop");
+        }
+    }
+
+    @Test
+    void shipsTheClientWithSourcesAndJavadoc() {
+        assertThat(release.resolve("client/javadoc/com/hexmoor/client/HexmoorClient.html"))
+                .exists();
+        for (String module : List.of("client", "protocol")) {
+            for (String suffix : List.of(".pom", "-sources.jar", "-javadoc.jar")) {
+                assertThat(release.resolve("client/maven/com/hexmoor/hexmoor-" + module))
+                        .isDirectoryRecursivelyContaining("glob:**" + suffix);
+            }
         }
     }
 
