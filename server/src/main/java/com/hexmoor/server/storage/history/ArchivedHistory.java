@@ -136,13 +136,17 @@ public final class ArchivedHistory {
                 .toList();
     }
 
-    /** Returns the fewest of the sorted tails that reach furthest from afterPosition without a gap. */
+    /**
+     * Returns the fewest of the sorted tails that reach furthest from afterPosition without a gap. That may be one which
+     * ends at afterPosition, and adds only its mark.
+     */
     static List<Tail> selectChain(List<Tail> tails, long afterPosition) {
         var chain = new ArrayList<Tail>();
         long previousEnd = afterPosition;
         long end = afterPosition;
         for (Tail tail : tails) {
-            if (tail.afterPosition <= end && tail.lastPosition > end) {
+            if (tail.afterPosition <= end
+                    && (tail.lastPosition > end || (tail.lastPosition == end && chain.isEmpty()))) {
                 if (!chain.isEmpty() && tail.afterPosition <= previousEnd) {
                     chain.removeLast();
                 } else {
@@ -202,7 +206,9 @@ public final class ArchivedHistory {
 
     private long copyTailRecords(long afterPosition, long throughPosition, ByteWriter out) {
         List<Tail> chain = selectChain(listTails(), afterPosition);
-        ByteReader in = chain.isEmpty() ? null : ChecksummedObjects.read(objects, getKey(chain.getFirst()));
+        ByteReader in = chain.isEmpty() || chain.getFirst().lastPosition == afterPosition
+                ? null
+                : ChecksummedObjects.read(objects, getKey(chain.getFirst()));
         if (in == null) {
             // A running cluster may have replaced the tail with a segment.
             findSegments();

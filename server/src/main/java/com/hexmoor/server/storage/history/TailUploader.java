@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -106,17 +107,16 @@ final class TailUploader {
         if (endPosition > takeoverPosition) {
             return endPosition;
         }
-        // A quiet ledger keeps its tails for months, so each round scrubs one.
-        int sampleIndex = sample % Math.max(1, chain.size());
-        if (!chain.isEmpty()
-                && ChecksummedObjects.read(archive.objects, archive.getKey(chain.get(sampleIndex))) == null) {
-            archive.objects.delete(archive.getKey(chain.get(sampleIndex)));
-            chain = chain.subList(0, sampleIndex);
-            endPosition =
-                    chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
-        }
+        chain = scrubChain(chain, sample);
+        endPosition = chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
         var added = new ArrayList<ArchivedHistory.Tail>();
-        if (endPosition < through.position()) {
+        if (chain.isEmpty() && endPosition == through.position() && endPosition > 0) {
+            // The log ends with a segment, whose marks need not include this one.
+            var mark = new ByteWriter();
+            HistoryRecord.encodeMark(through, mark);
+            ChecksummedObjects.write(
+                    archive.objects, archive.getKey(new ArchivedHistory.Tail(endPosition, endPosition)), mark);
+        } else if (endPosition < through.position()) {
             boolean mergesLast = !chain.isEmpty()
                     && archive.objects.getSize(archive.getKey(chain.getLast()))
                             < Math.min(MAX_MERGED_BYTES, maxObjectBytes / 2);
@@ -135,6 +135,20 @@ final class TailUploader {
         return endPosition;
     }
 
+    /** A quiet ledger keeps its tails for months, so each round verifies some. Returns those before a damaged one. */
+    private List<ArchivedHistory.Tail> scrubChain(List<ArchivedHistory.Tail> chain, int sample) {
+        for (int count = 0, byteCount = 0; count < chain.size() && byteCount < MAX_MERGED_BYTES; count++) {
+            int index = Math.floorMod(sample + count, chain.size());
+            ByteReader records = ChecksummedObjects.read(archive.objects, archive.getKey(chain.get(index)));
+            if (records == null) {
+                archive.objects.delete(archive.getKey(chain.get(index)));
+                return chain.subList(0, index);
+            }
+            byteCount += records.getRemaining();
+        }
+        return chain;
+    }
+
     private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
         var records = new ByteWriter();
         long lastPosition = HistoryFetches.copyRecords(scanner, afterPosition, through, maxObjectBytes, records);
@@ -145,7 +159,7 @@ final class TailUploader {
 
     /** Only a strictly larger object replaces a tail, so two uploaders cannot delete each other's. */
     private boolean isReplaced(ArchivedHistory.Tail tail, List<ArchivedHistory.Tail> added) {
-        return tail.lastPosition() <= context.store.archived.lastPosition()
+        return tail.lastPosition() < context.store.archived.lastPosition()
                 || added.stream()
                         .anyMatch(other -> other.afterPosition() <= tail.afterPosition()
                                 && other.lastPosition() >= tail.lastPosition());

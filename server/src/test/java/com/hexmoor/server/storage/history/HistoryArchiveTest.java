@@ -57,6 +57,16 @@ class HistoryArchiveTest {
     }
 
     @Test
+    void archiveReachesALogThatEndsWithASegment() {
+        var replicas = new ArchivingReplicas(2, KEEP_NOTHING);
+        for (int segmentCount = 1; segmentCount <= 5; segmentCount++) {
+            replicas.appendToAll((long) segmentCount * RECORDS_PER_SEGMENT);
+            replicas.runFor(10);
+            assertThat(replicas.openArchive().findEnd().position()).isEqualTo(replicas.histories[0].getEndPosition());
+        }
+    }
+
+    @Test
     void divergedUploaderIsOverruledAndDeletesNothing() {
         var replicas = new ArchivingReplicas(3, KEEP_NOTHING);
         replicas.append(0, LAST_POSITION, Outcome.EXPIRED);
