@@ -20,7 +20,7 @@ final class ElectionTimeout {
 
     ElectionTimeout(NodeRuntime runtime) {
         this.runtime = runtime;
-        baseNanos = runtime.getCluster().settings().getLong("election_timeout_millis", 150) * 1_000_000;
+        baseNanos = runtime.getCluster().settings().getLong("election_timeout_millis", 100) * 1_000_000;
     }
 
     long getNanos() {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.raft;
 
+import java.util.Comparator;
 import com.hexmoor.server.raft.RaftMessage.AppendReply;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
@@ -72,7 +73,7 @@ final class Leader {
         return Math.min(limitRound, findMajorityValue(round, Replicator::getConfirmedRound));
     }
 
-    /** Hands the leadership to the first healthy follower that has the whole log, giving up after two timeouts. */
+    /** Hands the leadership to the healthy follower with the longest log, giving up after two timeouts. */
     void startTransfer() {
         transferDeadlineNanos = state.runtime.getNanoTime() + 2 * state.timeout.getNanos();
         isTransferSent = false;
@@ -121,17 +122,18 @@ final class Leader {
             Replicator replicator = replicators[slot];
             replicator.replicate(round, nowNanos);
             sentDurableIndex = Math.max(sentDurableIndex, replicator.getSentDurableIndex());
-            if (isTransferring()
-                    && !isTransferSent
-                    && replicator.isHealthy()
-                    && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos())
-                    && replicator.getTrustedMatchIndex() == lastIndex) {
-                isTransferSent = true;
-                state.send(link, new RaftMessage.TimeoutNow(state.getTerm()));
             }
-        }
-        return nextHeartbeatNanos;
-    }
+if (isTransferring() && !isTransferSent) { sendTimeoutNow(nowNanos); }
+return nextHeartbeatNanos; }
+
+/** The request follows the last entry on the same link, so it need not wait for that entry's acknowledgement. */
+private void sendTimeoutNow(long nowNanos) {
+Arrays.stream(replicators)
+.filter(replicator -> replicator.isHealthy() && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos()))
+.max(Comparator.comparingLong(Replicator::getTrustedMatchIndex))
+.filter(Replicator::hasSentAll)
+.ifPresent(successor -> { isTransferSent = true; state.send(successor.getLink(), new RaftMessage.TimeoutNow(state.getTerm())); });
+}
 
     private void startRound() {
         isRoundRequested = false;

@@ -9,10 +9,11 @@ import java.util.List;
 
 /** The leader's pipeline to one follower, over one link. A new link gets a new instance, with no acknowledgements. */
 final class Replicator {
-    private static final int MAX_APPEND_BYTES = 1 << 20;
+    private static final int MAX_APPEND_BYTES = 256 << 10;
+private static final int CATCH_UP_WINDOW_BYTES = 512 << 10;
     private static final long READ_RETRY_NANOS = 100_000_000;
 
-    private record SentAppend(long lastIndex, long byteCount) {}
+    private record SentAppend(long lastIndex, long byteCount, long logBytes) {}
 
     private final RaftState state;
     private final SegmentLog log;
@@ -60,7 +61,9 @@ final class Replicator {
         return sentDurableIndex;
     }
 
-    long getConfirmedRound() {
+    boolean hasSentAll() { return sentIndex == log.getLastIndex(); }
+
+long getConfirmedRound() {
         return confirmedRound;
     }
 
@@ -100,7 +103,7 @@ final class Replicator {
         if (!link.isOpen() || link.getQueuedBytes() > 2 * windowBytes) {
             return;
         }
-        while (sentIndex < log.getLastIndex() && bytesInFlight < windowBytes && diskSpace != DiskSpace.EXHAUSTED) {
+        while (sentIndex < log.getLastIndex() && bytesInFlight < computeWindowBytes() && diskSpace != DiskSpace.EXHAUSTED) {
             List<LogEntry> entries = takeEntries(nowNanos);
             if (entries.isEmpty()) {
                 break;
@@ -108,7 +111,7 @@ final class Replicator {
             sendAppend(round, entries);
             long byteCount = entries.stream().mapToLong(entry -> entry.length).sum();
             sentIndex = entries.getLast().getIndex();
-            appendsInFlight.add(new SentAppend(sentIndex, byteCount));
+            appendsInFlight.add(new SentAppend(sentIndex, byteCount, log.getWriter().getAppendedBytes()));
             bytesInFlight += byteCount;
         }
         long knownCommitIndex = Math.max(sentCommitIndex, Math.min(sentDurableIndex, getTrustedMatchIndex()));
@@ -120,7 +123,17 @@ final class Replicator {
         }
     }
 
-    private List<LogEntry> takeEntries(long nowNanos) {
+    /**
+ * A follower that lacks committed entries gets a small window, because a burst to it delays the leader's other
+ * messages. It still receives at least twice as fast as the log grows.
+ */
+private long computeWindowBytes() {
+if (sentIndex >= state.getCommitIndex() || appendsInFlight.isEmpty()) { return windowBytes; }
+long growthBytes = log.getWriter().getAppendedBytes() - appendsInFlight.getFirst().logBytes;
+return Math.min(windowBytes, CATCH_UP_WINDOW_BYTES + 2 * growthBytes);
+}
+
+private List<LogEntry> takeEntries(long nowNanos) {
         if (!loadedEntries.isEmpty()) {
             List<LogEntry> entries = loadedEntries;
             loadedEntries = List.of();

@@ -21,7 +21,7 @@ import org.agrona.collections.IntArrayList;
 final class BatchFeed {
     private static final long NEWEST_BATCH = -1;
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
-    private static final long MAX_QUEUED_BYTES = 8 << 20;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final long HEARTBEAT_INTERVAL_NANOS = 50_000_000;
     private static final long BACKPRESSURE_RETRY_NANOS = 2_000_000;
 

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer;
 
+import java.util.Arrays;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.Role;
@@ -18,19 +19,29 @@ import org.agrona.collections.LongArrayList;
  */
 final class RoundTripMonitor {
     private static final long PING_INTERVAL_NANOS = 50_000_000;
-    private static final int PINGS_PER_WINDOW = 40;
+    private static final int SAMPLE_COUNT = 5;
     private static final long UNKNOWN = 0;
 
     /** A healthy leader is busier than its followers, and so somewhat slower; see journal/cluster-latency.md. */
     private static final int SLOWDOWN_FACTOR = 2;
 
     private static final long SLOWDOWN_MARGIN_NANOS = 2_000_000;
-    private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
+    /** A leader gives way after MIN_SLOW_PINGS if it exceeds its limit by this much, and after MAX_SLOW_PINGS if barely. */
+private static final double SEVERE_EXCESS_NANOS = 25_000_000;
+
+private static final int MIN_SLOW_PINGS = 4;
+private static final int MAX_SLOW_PINGS = 80;
+
+/** The number of fast pings after which no evidence of slowness remains. */
+private static final int RECOVERY_PINGS = 16;
+
+private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
     private static final long MAX_BACKOFF_NANOS = 60 * MIN_BACKOFF_NANOS;
 
     private static final class Peer {
         final int index;
-        final LongArrayList samples = new LongArrayList();
+        final long[] samples = new long[SAMPLE_COUNT];
+int nextSample;
         long medianNanos = UNKNOWN;
 
         /** The peer's median round trip to the third sequencer. */
@@ -40,11 +51,12 @@ final class RoundTripMonitor {
             this.index = index;
         }
 
-        void closeWindow() {
-            long[] sorted = samples.longStream().sorted().toArray();
-            medianNanos = sorted.length < PINGS_PER_WINDOW / 2 ? UNKNOWN : sorted[sorted.length / 2];
-            samples.clear();
-        }
+        void addSample(long roundTripNanos) {
+samples[nextSample] = roundTripNanos;
+nextSample = (nextSample + 1) % SAMPLE_COUNT;
+long[] sorted = samples.clone();
+Arrays.sort(sorted);
+medianNanos = sorted[SAMPLE_COUNT / 2]; }
     }
 
     private final NodeRuntime runtime;
@@ -52,8 +64,10 @@ final class RoundTripMonitor {
     private final List<Peer> peers;
     private long nextPingNanos;
     private long pingedPosition;
-    private int pingCount;
-    private int slowWindowCount;
+    
+/** At 1, the leader gives way. */
+private double slownessEvidence;
+
     private long nextTransferNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
 
@@ -84,7 +98,7 @@ final class RoundTripMonitor {
 
     void onPong(Link link, ByteReader message) {
         Peer peer = peers.get(findSlot(link));
-        peer.samples.addLong(Math.max(1, runtime.getNanoTime() - message.readVarint()));
+        peer.addSample(Math.max(1, runtime.getNanoTime() - message.readVarint()));
         peer.reportedNanos = message.readVarint();
     }
 
@@ -97,16 +111,14 @@ final class RoundTripMonitor {
         nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
         var ping = new ByteWriter().writeByte(MessageType.PING).writeVarint(nowNanos);
         peers.forEach(peer -> links.getLink(peer.index).send(ping));
-        if (++pingCount % PINGS_PER_WINDOW != 0) {
-            return false;
-        }
-        peers.forEach(Peer::closeWindow);
+        
         long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);
         long followersNanos = Math.min(peers.getFirst().reportedNanos, peers.getLast().reportedNanos);
-        boolean isSlow =
-                followersNanos != UNKNOWN && ownNanos > SLOWDOWN_FACTOR * followersNanos + SLOWDOWN_MARGIN_NANOS;
-        slowWindowCount = isLeader && isSlow ? slowWindowCount + 1 : 0;
-        if (slowWindowCount < 2 || nowNanos < nextTransferNanos) {
+        long excessNanos = ownNanos - SLOWDOWN_FACTOR * followersNanos - SLOWDOWN_MARGIN_NANOS;
+double severity = excessNanos / SEVERE_EXCESS_NANOS;
+double change = isLeader && followersNanos != UNKNOWN && excessNanos > 0 ? Math.clamp(severity * severity / MIN_SLOW_PINGS, 1.0 / MAX_SLOW_PINGS, 1.0 / MIN_SLOW_PINGS) : -1.0 / RECOVERY_PINGS;
+slownessEvidence = Math.clamp(slownessEvidence + change, 0, 1);
+if (slownessEvidence < 1 || nowNanos < nextTransferNanos) {
             return false;
         }
         // Under a load that would slow any leader, the transfers become rare.
