@@ -4,6 +4,7 @@ import com.hexmoor.cli.accounts.AccountsCommand;
 import com.hexmoor.cli.bench.BenchCommand;
 import com.hexmoor.cli.cluster.ClusterCommand;
 import com.hexmoor.cli.cluster.InitCommand;
+import com.hexmoor.cli.cluster.LedgerCommand;
 import com.hexmoor.cli.cluster.NodeCommand;
 import com.hexmoor.cli.cluster.ReplaceCommand;
 import com.hexmoor.cli.cluster.RestoreCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            LedgerCommand.class,
             InitCommand.class,
             RestoreCommand.class,
             ReplaceCommand.class,

@@ -18,11 +18,16 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Starts and stops a cluster on this machine. */
+/** Starts and stops a cluster on this machine, and changes the nodes of any cluster. */
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine.",
-        subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+        description = "Start or stop a cluster on this machine, and add or remove the nodes of any cluster.",
+        subcommands = {
+            ClusterCommand.Start.class,
+            ClusterCommand.Stop.class,
+            AddNodeCommand.class,
+            RemoveNodeCommand.class
+        })
 public final class ClusterCommand {
     @Command(
             name = "start",

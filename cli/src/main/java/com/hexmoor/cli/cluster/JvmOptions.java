@@ -34,7 +34,7 @@ final class JvmOptions {
     }
 
     List<String> listOptions(NodeConfig node) {
-        double totalWeight = cluster.nodes().stream()
+        double totalWeight = cluster.findActiveNodes().stream()
                 .filter(other -> other.host().equals(node.host()))
                 .mapToDouble(this::estimateWeight)
                 .sum();
@@ -90,11 +90,7 @@ final class JvmOptions {
             return Math.clamp(fairBytes, 512 * MEBIBYTE, (node.role() == Role.RELAY ? 2048 : 4096) * MEBIBYTE);
         }
         // A limit commits no memory, so on a shared machine it also covers 30 million accounts.
-        long minBytes = (long) ((256
-                        + 4096
-                                * LedgerPlacement.estimateShare(
-                                        node.ledgers(), cluster.ledgers().size()))
-                * MEBIBYTE);
+        long minBytes = (long) ((256 + 4096 * estimateLedgerShare(node)) * MEBIBYTE);
         return Math.clamp(fairBytes, Math.min(minBytes, memoryBytes / 2), 30 * 1024 * MEBIBYTE);
     }
 
@@ -104,10 +100,13 @@ final class JvmOptions {
     }
 
     private double estimateWeight(NodeConfig node) {
-        return node.role().hostsReplicas()
-                ? IDLE_REPLICA_WEIGHT
-                        + LedgerPlacement.estimateShare(
-                                node.ledgers(), cluster.ledgers().size())
-                : INFRASTRUCTURE_WEIGHT;
+        return node.role().hostsReplicas() ? IDLE_REPLICA_WEIGHT + estimateLedgerShare(node) : INFRASTRUCTURE_WEIGHT;
+    }
+
+    /** A node that starts without replicas may receive the busiest ledger while it runs. */
+    private double estimateLedgerShare(NodeConfig node) {
+        return LedgerPlacement.estimateShare(
+                node.ledgers().isEmpty() ? List.of(0) : node.ledgers(),
+                cluster.ledgers().size());
     }
 }

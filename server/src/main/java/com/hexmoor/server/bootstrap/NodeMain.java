@@ -32,9 +32,9 @@ public final class NodeMain {
     private static final long SHUTDOWN_FLUSH_NANOS = 50_000_000;
 
     /** Its first warning, such as about a link to a paused peer, would load the formatter on an I/O thread. */
-private static final java.util.logging.Logger NETTY_LOGGER = java.util.logging.Logger.getLogger("io.netty");
+    private static final java.util.logging.Logger NETTY_LOGGER = java.util.logging.Logger.getLogger("io.netty");
 
-private NodeMain() {}
+    private NodeMain() {}
 
     /** The entry point of a local cluster's nodes, which skips the command-line parser: DIRECTORY ID DATA_DIRECTORY. */
     public static void main(String[] arguments) throws InterruptedException {
@@ -52,7 +52,7 @@ private NodeMain() {}
         // By default the JVM remembers a replaced machine's old address for 30 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-NETTY_LOGGER.setLevel(java.util.logging.Level.SEVERE);
+        NETTY_LOGGER.setLevel(java.util.logging.Level.SEVERE);
         System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
         System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
         ClusterConfig stored = ClusterToml.read(files.getClusterFile());

@@ -6,14 +6,16 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -34,6 +36,7 @@ final class ClientConnections {
     private final RequestHandler requests;
     private final Long2ObjectHashMap<PrincipalUsage> usageByPrincipal = new Long2ObjectHashMap<>();
     private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
+    private List<String> endpoints;
     private long heldBytes;
 
     ClientConnections(
@@ -45,6 +48,7 @@ final class ClientConnections {
             SubmissionQueues submissions,
             RequestHandler requests) {
         this.runtime = runtime;
+        endpoints = listEndpoints(runtime.getCluster());
         this.settings = settings;
         this.sequencer = sequencer;
         this.timers = timers;
@@ -62,6 +66,18 @@ final class ClientConnections {
         ClientConnection connection = connections.remove(link);
         if (connection != null) {
             connection.state = ClientConnection.State.ENDED;
+        }
+    }
+
+    /** Tells the clients of new ledgers and gateways. */
+    void onClusterChanged(ClusterConfig previous) {
+        endpoints = listEndpoints(runtime.getCluster());
+        if (!endpoints.equals(listEndpoints(previous))
+                || !runtime.getCluster().ledgers().equals(previous.ledgers())) {
+            connections.values().stream()
+                    .filter(ClientConnection::isOpen)
+                    .toList()
+                    .forEach(this::sendWelcome);
         }
     }
 
@@ -146,10 +162,27 @@ final class ClientConnections {
         }
         connection.markAuthenticated(
                 token, usageByPrincipal.computeIfAbsent(token.principalNumber(), (long _) -> new PrincipalUsage()));
-        Reply.TokenInfo info = TokenAdministration.describeToken(token);
-        output.sendWelcome(
-                connection, new Welcome(runtime.getCluster().ledgers(), info.principal(), info.role(), info.scope()));
+        sendWelcome(connection);
         return true;
+    }
+
+    private void sendWelcome(ClientConnection connection) {
+        Token token = connection.getToken();
+        ClusterConfig cluster = runtime.getCluster();
+        output.sendWelcome(
+                connection,
+                new Welcome(
+                        cluster.ledgers(),
+                        token.principal(),
+                        token.role(),
+                        token.scope().ranges(),
+                        endpoints));
+    }
+
+    private static List<String> listEndpoints(ClusterConfig cluster) {
+        return cluster.findNodes(Role.GATEWAY).stream()
+                .map(node -> node.formatAddress(node.clientPort()))
+                .toList();
     }
 
     private void finishAuthentication(ClientConnection connection, String hash, long readPosition) {

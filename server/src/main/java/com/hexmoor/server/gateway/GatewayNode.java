@@ -108,6 +108,8 @@ public final class GatewayNode implements Node {
     public void onClusterChanged(ClusterConfig previous) {
         relayViews.updateConfiguration();
         admission.onClusterChanged();
+        submissions.onClusterChanged();
+        connections.onClusterChanged(previous);
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
@@ -35,7 +36,7 @@ final class OutcomeFetcher {
     OutcomeFetcher(NodeRuntime runtime, RelayViews relayViews) {
         this.relayViews = relayViews;
         peerLinks = new PeerLinks(runtime);
-        fetchesByKey = new PendingFetch[runtime.getCluster().ledgers().size() * REPLICA_COUNT];
+        fetchesByKey = new PendingFetch[LedgerLists.MAX_LEDGER_COUNT * REPLICA_COUNT];
         Arrays.setAll(fetchesByKey, key -> new PendingFetch());
         runtime.registerMetric(
                 "hexmoor_gateway_outcome_fetches_total", "Outcomes requested from replicas", () -> fetchedCount);

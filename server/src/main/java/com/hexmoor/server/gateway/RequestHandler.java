@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.auth.AccessPolicy;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,7 @@ final class RequestHandler {
     private final BalanceReads balanceReads;
     private final ScopedQueries queries;
     private final TokenAdministration tokens;
-    private final RequestValidator validator;
-    private final AccessPolicy policy;
+
     private final ReadPermits permits;
     private final LargeReads largeReads;
     private final RefusalCause unreadReplies;
@@ -47,8 +47,7 @@ final class RequestHandler {
         this.balanceReads = balanceReads;
         this.queries = queries;
         this.tokens = tokens;
-        validator = new RequestValidator(runtime.getCluster().ledgers().size());
-        policy = new AccessPolicy(runtime.getCluster().ledgers());
+
         permits = new ReadPermits(runtime, settings);
         largeReads = new LargeReads(runtime, timers);
         unreadReplies = new RefusalCause(
@@ -78,9 +77,10 @@ final class RequestHandler {
         ReadPermits.Kind kind =
                 request instanceof Request.ReadBalances ? ReadPermits.Kind.BALANCE_ITEMS : ReadPermits.Kind.QUERIES;
         int permitCount = countPermits(request);
-        Reply.Failure refusal = validator.findDefect(request);
+        List<String> ledgers = runtime.getCluster().ledgers();
+        Reply.Failure refusal = new RequestValidator(ledgers.size()).findDefect(request);
         if (refusal == null) {
-            refusal = policy.checkRequest(connection.getToken(), request);
+            refusal = new AccessPolicy(ledgers).checkRequest(connection.getToken(), request);
         }
         if (refusal == null) {
             RefusalCause cause = admitRequest(connection, request, kind, permitCount);

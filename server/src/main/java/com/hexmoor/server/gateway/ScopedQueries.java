@@ -25,14 +25,14 @@ final class ScopedQueries {
     private final QueryService service;
     private final SequencerClient sequencer;
     private final ReadPositions positions;
-    private final AccessPolicy policy;
+    private final NodeRuntime runtime;
     private final Operation operation = new Operation();
 
     ScopedQueries(NodeRuntime runtime, QueryService service, SequencerClient sequencer, ReadPositions positions) {
         this.service = service;
         this.sequencer = sequencer;
         this.positions = positions;
-        policy = new AccessPolicy(runtime.getCluster().ledgers());
+        this.runtime = runtime;
     }
 
     void lookUpTransfer(PendingCall call, Request.LookupTransfer request) {
@@ -102,7 +102,7 @@ final class ScopedQueries {
             return true;
         }
         cursor.decodeOperation(operation);
-        return policy.checkScope(token, operation) != null;
+        return new AccessPolicy(runtime.getCluster().ledgers()).checkScope(token, operation) != null;
     }
 
     /** Adds the names of only those principals that the records use. */

@@ -27,8 +27,7 @@ final class SubmissionHandler {
 
     private final NodeRuntime runtime;
     private final SequencerClient sequencer;
-    private final OperationValidator validator;
-    private final AccessPolicy policy;
+
     private final AdmissionControl admission;
     private final AdmissionWindow window;
     private final OutcomeTracker tracker;
@@ -46,6 +45,8 @@ final class SubmissionHandler {
     /** The open chunk's operations, as pairs of an arrival time and a count. */
     private final LongArrayList arrivals = new LongArrayList();
 
+    private OperationValidator validator;
+    private AccessPolicy policy;
     private @Nullable RefusalCause overloadCause;
     private long overloadNanos;
 
@@ -63,11 +64,15 @@ final class SubmissionHandler {
         this.window = window;
         this.tracker = tracker;
         this.output = output;
-        validator = new OperationValidator(runtime.getCluster().ledgers());
-        policy = new AccessPolicy(runtime.getCluster().ledgers());
+        onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
         tick = new Tick(settings.tickNanos(), this::appendChunk);
         fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
+    }
+
+    void onClusterChanged() {
+        validator = new OperationValidator(runtime.getCluster().ledgers());
+        policy = new AccessPolicy(runtime.getCluster().ledgers());
     }
 
     /**

@@ -1,11 +1,11 @@
 package com.hexmoor.server.raft;
 
-import java.util.Comparator;
 import com.hexmoor.server.raft.RaftMessage.AppendReply;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -122,18 +122,25 @@ final class Leader {
             Replicator replicator = replicators[slot];
             replicator.replicate(round, nowNanos);
             sentDurableIndex = Math.max(sentDurableIndex, replicator.getSentDurableIndex());
-            }
-if (isTransferring() && !isTransferSent) { sendTimeoutNow(nowNanos); }
-return nextHeartbeatNanos; }
+        }
+        if (isTransferring() && !isTransferSent) {
+            sendTimeoutNow(nowNanos);
+        }
+        return nextHeartbeatNanos;
+    }
 
-/** The request follows the last entry on the same link, so it need not wait for that entry's acknowledgement. */
-private void sendTimeoutNow(long nowNanos) {
-Arrays.stream(replicators)
-.filter(replicator -> replicator.isHealthy() && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos()))
-.max(Comparator.comparingLong(Replicator::getTrustedMatchIndex))
-.filter(Replicator::hasSentAll)
-.ifPresent(successor -> { isTransferSent = true; state.send(successor.getLink(), new RaftMessage.TimeoutNow(state.getTerm())); });
-}
+    /** The request follows the last entry on the same link, so it need not wait for that entry's acknowledgement. */
+    private void sendTimeoutNow(long nowNanos) {
+        Arrays.stream(replicators)
+                .filter(replicator -> replicator.isHealthy()
+                        && replicator.hasRepliedSince(nowNanos - 2 * state.timeout.getHeartbeatIntervalNanos()))
+                .max(Comparator.comparingLong(Replicator::getTrustedMatchIndex))
+                .filter(Replicator::hasSentAll)
+                .ifPresent(successor -> {
+                    isTransferSent = true;
+                    state.send(successor.getLink(), new RaftMessage.TimeoutNow(state.getTerm()));
+                });
+    }
 
     private void startRound() {
         isRoundRequested = false;

@@ -10,7 +10,7 @@ import java.util.List;
 /** The leader's pipeline to one follower, over one link. A new link gets a new instance, with no acknowledgements. */
 final class Replicator {
     private static final int MAX_APPEND_BYTES = 256 << 10;
-private static final int CATCH_UP_WINDOW_BYTES = 512 << 10;
+    private static final int CATCH_UP_WINDOW_BYTES = 512 << 10;
     private static final long READ_RETRY_NANOS = 100_000_000;
 
     private record SentAppend(long lastIndex, long byteCount, long logBytes) {}
@@ -61,9 +61,11 @@ private static final int CATCH_UP_WINDOW_BYTES = 512 << 10;
         return sentDurableIndex;
     }
 
-    boolean hasSentAll() { return sentIndex == log.getLastIndex(); }
+    boolean hasSentAll() {
+        return sentIndex == log.getLastIndex();
+    }
 
-long getConfirmedRound() {
+    long getConfirmedRound() {
         return confirmedRound;
     }
 
@@ -103,7 +105,9 @@ long getConfirmedRound() {
         if (!link.isOpen() || link.getQueuedBytes() > 2 * windowBytes) {
             return;
         }
-        while (sentIndex < log.getLastIndex() && bytesInFlight < computeWindowBytes() && diskSpace != DiskSpace.EXHAUSTED) {
+        while (sentIndex < log.getLastIndex()
+                && bytesInFlight < computeWindowBytes()
+                && diskSpace != DiskSpace.EXHAUSTED) {
             List<LogEntry> entries = takeEntries(nowNanos);
             if (entries.isEmpty()) {
                 break;
@@ -111,7 +115,8 @@ long getConfirmedRound() {
             sendAppend(round, entries);
             long byteCount = entries.stream().mapToLong(entry -> entry.length).sum();
             sentIndex = entries.getLast().getIndex();
-            appendsInFlight.add(new SentAppend(sentIndex, byteCount, log.getWriter().getAppendedBytes()));
+            appendsInFlight.add(
+                    new SentAppend(sentIndex, byteCount, log.getWriter().getAppendedBytes()));
             bytesInFlight += byteCount;
         }
         long knownCommitIndex = Math.max(sentCommitIndex, Math.min(sentDurableIndex, getTrustedMatchIndex()));
@@ -124,16 +129,18 @@ long getConfirmedRound() {
     }
 
     /**
- * A follower that lacks committed entries gets a small window, because a burst to it delays the leader's other
- * messages. It still receives at least twice as fast as the log grows.
- */
-private long computeWindowBytes() {
-if (sentIndex >= state.getCommitIndex() || appendsInFlight.isEmpty()) { return windowBytes; }
-long growthBytes = log.getWriter().getAppendedBytes() - appendsInFlight.getFirst().logBytes;
-return Math.min(windowBytes, CATCH_UP_WINDOW_BYTES + 2 * growthBytes);
-}
+     * A follower that lacks committed entries gets a small window, because a burst to it delays the leader's other
+     * messages. It still receives at least twice as fast as the log grows.
+     */
+    private long computeWindowBytes() {
+        if (sentIndex >= state.getCommitIndex() || appendsInFlight.isEmpty()) {
+            return windowBytes;
+        }
+        long growthBytes = log.getWriter().getAppendedBytes() - appendsInFlight.getFirst().logBytes;
+        return Math.min(windowBytes, CATCH_UP_WINDOW_BYTES + 2 * growthBytes);
+    }
 
-private List<LogEntry> takeEntries(long nowNanos) {
+    private List<LogEntry> takeEntries(long nowNanos) {
         if (!loadedEntries.isEmpty()) {
             List<LogEntry> entries = loadedEntries;
             loadedEntries = List.of();

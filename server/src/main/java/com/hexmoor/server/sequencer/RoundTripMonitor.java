@@ -1,6 +1,5 @@
 package com.hexmoor.server.sequencer;
 
-import java.util.Arrays;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.Role;
@@ -9,8 +8,8 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
+import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Finds a leader whose machine or network is slow, but not slow enough to lose an election. Every transfer crosses the
@@ -27,21 +26,21 @@ final class RoundTripMonitor {
 
     private static final long SLOWDOWN_MARGIN_NANOS = 2_000_000;
     /** A leader gives way after MIN_SLOW_PINGS if it exceeds its limit by this much, and after MAX_SLOW_PINGS if barely. */
-private static final double SEVERE_EXCESS_NANOS = 25_000_000;
+    private static final double SEVERE_EXCESS_NANOS = 25_000_000;
 
-private static final int MIN_SLOW_PINGS = 4;
-private static final int MAX_SLOW_PINGS = 80;
+    private static final int MIN_SLOW_PINGS = 4;
+    private static final int MAX_SLOW_PINGS = 80;
 
-/** The number of fast pings after which no evidence of slowness remains. */
-private static final int RECOVERY_PINGS = 16;
+    /** The number of fast pings after which no evidence of slowness remains. */
+    private static final int RECOVERY_PINGS = 16;
 
-private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
+    private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
     private static final long MAX_BACKOFF_NANOS = 60 * MIN_BACKOFF_NANOS;
 
     private static final class Peer {
         final int index;
         final long[] samples = new long[SAMPLE_COUNT];
-int nextSample;
+        int nextSample;
         long medianNanos = UNKNOWN;
 
         /** The peer's median round trip to the third sequencer. */
@@ -52,11 +51,12 @@ int nextSample;
         }
 
         void addSample(long roundTripNanos) {
-samples[nextSample] = roundTripNanos;
-nextSample = (nextSample + 1) % SAMPLE_COUNT;
-long[] sorted = samples.clone();
-Arrays.sort(sorted);
-medianNanos = sorted[SAMPLE_COUNT / 2]; }
+            samples[nextSample] = roundTripNanos;
+            nextSample = (nextSample + 1) % SAMPLE_COUNT;
+            long[] sorted = samples.clone();
+            Arrays.sort(sorted);
+            medianNanos = sorted[SAMPLE_COUNT / 2];
+        }
     }
 
     private final NodeRuntime runtime;
@@ -64,9 +64,9 @@ medianNanos = sorted[SAMPLE_COUNT / 2]; }
     private final List<Peer> peers;
     private long nextPingNanos;
     private long pingedPosition;
-    
-/** At 1, the leader gives way. */
-private double slownessEvidence;
+
+    /** At 1, the leader gives way. */
+    private double slownessEvidence;
 
     private long nextTransferNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -111,14 +111,16 @@ private double slownessEvidence;
         nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
         var ping = new ByteWriter().writeByte(MessageType.PING).writeVarint(nowNanos);
         peers.forEach(peer -> links.getLink(peer.index).send(ping));
-        
+
         long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);
         long followersNanos = Math.min(peers.getFirst().reportedNanos, peers.getLast().reportedNanos);
         long excessNanos = ownNanos - SLOWDOWN_FACTOR * followersNanos - SLOWDOWN_MARGIN_NANOS;
-double severity = excessNanos / SEVERE_EXCESS_NANOS;
-double change = isLeader && followersNanos != UNKNOWN && excessNanos > 0 ? Math.clamp(severity * severity / MIN_SLOW_PINGS, 1.0 / MAX_SLOW_PINGS, 1.0 / MIN_SLOW_PINGS) : -1.0 / RECOVERY_PINGS;
-slownessEvidence = Math.clamp(slownessEvidence + change, 0, 1);
-if (slownessEvidence < 1 || nowNanos < nextTransferNanos) {
+        double severity = excessNanos / SEVERE_EXCESS_NANOS;
+        double change = isLeader && followersNanos != UNKNOWN && excessNanos > 0
+                ? Math.clamp(severity * severity / MIN_SLOW_PINGS, 1.0 / MAX_SLOW_PINGS, 1.0 / MIN_SLOW_PINGS)
+                : -1.0 / RECOVERY_PINGS;
+        slownessEvidence = Math.clamp(slownessEvidence + change, 0, 1);
+        if (slownessEvidence < 1 || nowNanos < nextTransferNanos) {
             return false;
         }
         // Under a load that would slow any leader, the transfers become rare.

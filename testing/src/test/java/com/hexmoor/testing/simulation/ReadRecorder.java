@@ -112,8 +112,13 @@ final class ReadRecorder {
 
     private void recordTotals(Request.ReadTotals read, Reply.Totals reply) {
         requirePosition(read.position(), reply.position());
-        int expectedCount =
-                read.ledger() == Request.ALL_LEDGERS ? ledgers.getCodes().size() : 1;
+        // A ledger may have been added while the read was in flight.
+        int firstCount =
+                context.getCluster().getMachine(0).getFileConfig().ledgers().size();
+        int expectedCount = read.ledger() == Request.ALL_LEDGERS
+                ? Math.clamp(
+                        reply.ledgers().size(), firstCount, ledgers.getCodes().size())
+                : 1;
         requireEqual(expectedCount, reply.ledgers().size(), "one total per ledger", reply::toString);
         for (LedgerTotals totals : ReplyMapper.createTotals(reply, ledgers)) {
             recordRead(read.position(), new Observation.TotalsRead(totals));

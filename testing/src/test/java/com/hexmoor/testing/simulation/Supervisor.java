@@ -26,6 +26,10 @@ final class Supervisor {
         for (SimulatedMachine machine : context.getCluster().getMachines()) {
             machine.setFailureHandler(failure -> onFailure(machine, failure));
         }
+        context.getCluster().setMachineListener(machine -> {
+            machine.setFailureHandler(failure -> onFailure(machine, failure));
+            scheduleStart(machine, context.getRandom().drawLogUniform(1, 2000) * MILLISECOND);
+        });
     }
 
     /** Starts machine after delayNanos, unless it is running by then. */
@@ -77,6 +81,13 @@ final class Supervisor {
     }
 
     private void onFailure(SimulatedMachine machine, Throwable failure) {
+        if (context.getCluster()
+                        .getConfig()
+                        .layout()
+                        .isRemoved(machine.getConfig().index())
+                && String.valueOf(failure.getMessage()).contains("has been removed")) {
+            return;
+        }
         RandomChoices random = context.getRandom();
         if (failure instanceof SimulatedDisk.InjectedCrash) {
             if (random.drawChance(0.7)) {
