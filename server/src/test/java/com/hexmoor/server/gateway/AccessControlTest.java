@@ -66,7 +66,13 @@ class AccessControlTest {
         fixture.cluster.getNetwork().unblock(leader, otherGateway);
 
         assertThat(client.waitForResult(number).outcome()).isEqualTo(Outcome.COMMITTED);
-        assertThat(client.welcome).isEqualTo(new Welcome(Operations.LEDGERS, "bank", TokenRole.TRANSFER, List.of()));
+        assertThat(client.welcome)
+                .isEqualTo(new Welcome(
+                        Operations.LEDGERS,
+                        "bank",
+                        TokenRole.TRANSFER,
+                        List.of(),
+                        List.of("127.0.0.1:0", "127.0.0.1:0")));
     }
 
     @Test
