@@ -13,6 +13,11 @@ final class BenchOptions {
     /** A timeline indexes its milliseconds with an int. */
     private static final double MAX_SECONDS = 1_000_000;
 
+    enum IdKind {
+        RANDOM,
+        ORDERED
+    }
+
     @Option(names = "--workload", paramLabel = "NAME", description = "clearing (default), tight-makers or uniform.")
     String workload = Workload.CLEARING.toString();
 
@@ -39,6 +44,9 @@ final class BenchOptions {
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the transfers; ids are always new (default: 1).")
     long seed = 1;
+
+    @Option(names = "--ids", paramLabel = "KIND", description = "random (default) or ordered (UUIDv7).")
+    IdKind idKind = IdKind.RANDOM;
 
     @Option(names = "--json", description = "Print the full report as JSON.")
     boolean printsJson;
@@ -120,6 +128,7 @@ final class BenchOptions {
         Workload.parseName(workload);
         Instance.parseInstance(instance);
         require(accountsFile == null || transfersFile != null, "--accounts-file needs --transfers-file");
+        require(idKind == IdKind.RANDOM || transfersFile == null, "--ids does not apply to --transfers-file");
         require(getRate() > 0, "--rate must be positive");
         require(
                 durationSeconds == null || (durationSeconds > 0 && durationSeconds <= MAX_SECONDS),

@@ -4,6 +4,7 @@ import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Request;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One stream of a built-in workload. Stream s of n sends the transfers numbered s, s + n, s + 2n and so on. */
 final class GeneratedTraffic implements Traffic {
@@ -14,6 +15,7 @@ final class GeneratedTraffic implements Traffic {
 
     private final Population population;
     private final TransferGenerator generator;
+    private final @Nullable OrderedIds orderedIds;
     private final int streamIndex;
     private final int streamCount;
     private final SplittableRandom random;
@@ -21,9 +23,11 @@ final class GeneratedTraffic implements Traffic {
     private long transferCount;
     private boolean isRetryNext;
 
-    GeneratedTraffic(Population population, long seed, long idKey, int streamIndex, int streamCount, double totalRate) {
+    GeneratedTraffic(Population population, long seed, long idKey, BenchOptions.IdKind idKind, int streamIndex, int streamCount, double totalRate) {
         this.population = population;
         this.generator = new TransferGenerator(population, seed, idKey);
+        this.orderedIds = idKind == BenchOptions.IdKind.ORDERED
+                ? new OrderedIds(idKey, MAX_RETRY_DISTANCE_BITS, System::currentTimeMillis) : null;
         this.streamIndex = streamIndex;
         this.streamCount = streamCount;
         this.random = new SplittableRandom(Fingerprints.appendValue(seed, Fingerprints.mixBits(streamIndex)));
@@ -55,6 +59,11 @@ final class GeneratedTraffic implements Traffic {
     }
 
     private int fillTransfer(long indexInStream, Operation transfer) {
-        return generator.fillTransfer(indexInStream * streamCount + streamIndex, transfer) ? MARKET_MAKER : 0;
+        long transferNumber = indexInStream * streamCount + streamIndex;
+        boolean hasMaker = generator.fillTransfer(transferNumber, transfer);
+        if (orderedIds != null) {
+            orderedIds.setId(indexInStream, transferNumber, transfer);
+        }
+        return hasMaker ? MARKET_MAKER : 0;
     }
 }

@@ -111,7 +111,7 @@ class WorkloadTest {
                 executor.execute(operation, 1, executor.getLastPosition() + 1, 0);
             }
         }
-        Traffic traffic = new GeneratedTraffic(population, 1, 42, 0, 1, 1000);
+        Traffic traffic = new GeneratedTraffic(population, 1, 42, BenchOptions.IdKind.RANDOM, 0, 1, 1000);
         Mix mix = new Mix();
         for (int index = 0; index < TRANSFER_COUNT; index++) {
             int flags = traffic.takeTransfer(operation);
