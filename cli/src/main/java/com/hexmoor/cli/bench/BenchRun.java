@@ -72,7 +72,13 @@ final class BenchRun {
             int streamIndex = thread * instance.count() + instance.index();
             // Each instance has its own idKey, so instances with different thread counts still never share an id.
             traffic.add(new GeneratedTraffic(
-                    population, options.seed, idKey, options.idKind, streamIndex, threadCount * instance.count(), options.getRate()));
+                    population,
+                    options.seed,
+                    idKey,
+                    options.idKind,
+                    streamIndex,
+                    threadCount * instance.count(),
+                    options.getRate()));
         }
         new PopulationOpener(client, population, diagnostics).openAccounts(instance);
     }

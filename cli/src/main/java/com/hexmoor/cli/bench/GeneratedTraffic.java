@@ -23,11 +23,19 @@ final class GeneratedTraffic implements Traffic {
     private long transferCount;
     private boolean isRetryNext;
 
-    GeneratedTraffic(Population population, long seed, long idKey, BenchOptions.IdKind idKind, int streamIndex, int streamCount, double totalRate) {
+    GeneratedTraffic(
+            Population population,
+            long seed,
+            long idKey,
+            BenchOptions.IdKind idKind,
+            int streamIndex,
+            int streamCount,
+            double totalRate) {
         this.population = population;
         this.generator = new TransferGenerator(population, seed, idKey);
         this.orderedIds = idKind == BenchOptions.IdKind.ORDERED
-                ? new OrderedIds(idKey, MAX_RETRY_DISTANCE_BITS, System::currentTimeMillis) : null;
+                ? new OrderedIds(idKey, MAX_RETRY_DISTANCE_BITS, System::currentTimeMillis)
+                : null;
         this.streamIndex = streamIndex;
         this.streamCount = streamCount;
         this.random = new SplittableRandom(Fingerprints.appendValue(seed, Fingerprints.mixBits(streamIndex)));

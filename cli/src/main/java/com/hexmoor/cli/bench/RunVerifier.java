@@ -123,7 +123,8 @@ final class RunVerifier {
         Operation operation = record.operation;
         if (!comparison.compareRecord(record)
                 && !Outcome.isDuplicate(record.outcome)
-                && (TransferGenerator.isGeneratedId(idKey, operation.idHigh, operation.idLow) || OrderedIds.isGeneratedId(idKey, operation.idHigh, operation.idLow))) {
+                && (TransferGenerator.isGeneratedId(idKey, operation.idHigh, operation.idLow)
+                        || OrderedIds.isGeneratedId(idKey, operation.idHigh, operation.idLow))) {
             unreportedCount++;
         }
     }

@@ -25,7 +25,8 @@ class OrderedIdsTest {
                 .doesNotHaveDuplicates()
                 .allMatch(id -> id.version() == 7 && id.variant() == 2)
                 .allMatch(id -> OrderedIds.isGeneratedId(7, id.getMostSignificantBits(), id.getLeastSignificantBits()))
-                .noneMatch(id -> OrderedIds.isGeneratedId(8, id.getMostSignificantBits(), id.getLeastSignificantBits()));
+                .noneMatch(
+                        id -> OrderedIds.isGeneratedId(8, id.getMostSignificantBits(), id.getLeastSignificantBits()));
         assertThat(sent.stream().map(id -> id.getMostSignificantBits() >>> 16)).isSorted();
     }
 

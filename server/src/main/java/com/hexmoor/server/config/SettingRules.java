@@ -89,7 +89,9 @@ final class SettingRules {
         addRange("history_scrub_pause_millis", 1, MAX_INT);
         addRange("history_segment_bytes", 1, 1 << 30);
         addRange("id_buffer_entries", 1, 1 << 26);
+        addRange("id_interval_limit", 1, 1 << 20);
         addRange("id_memory_percent", 1, 80);
+        addRange("id_partition_positions", 16, 1 << 26);
     }
 
     private SettingRules() {}

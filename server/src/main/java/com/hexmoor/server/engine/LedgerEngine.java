@@ -31,6 +31,7 @@ import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.ids.IdCheckListener;
 import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
@@ -187,8 +188,8 @@ public final class LedgerEngine {
         return accounts.getHash() + recorder.outcomeHash.getTotal();
     }
 
-    public long findLocation(long principal, long idHigh, long idLow) {
-        return runner.idChecker.findLocation(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
+    public IdKey createIdKey(long principal, long idHigh, long idLow) {
+        return new IdKey(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
     }
 
     /**

@@ -21,6 +21,9 @@ final class PendingQuery {
 
     boolean hasRequestedPermit;
 
+    /** The undecided operation that a lookup has found, or 0. */
+    long awaitedPosition;
+
     private final Link link;
     private final long requestId;
     /** Volatile so that a queued background task can skip an abandoned query. */

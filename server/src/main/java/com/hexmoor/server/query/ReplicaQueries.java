@@ -8,13 +8,15 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** Answers one replica's queries. Each waits for its position here, and all but a lookup then run in the background. */
+/** Answers one replica's queries. Each waits for its position here, and all but a recent lookup then run in the background. */
 public final class ReplicaQueries {
     private static final int MAX_PENDING_QUERIES = 512;
     private static final long CHECK_INTERVAL_NANOS = 5_000_000;
@@ -87,9 +89,9 @@ public final class ReplicaQueries {
                 if (isProgressDue && pending.hasRequestedPermit && isComputing(pending, nowNanos)) {
                     pending.sendProgress();
                 }
-            } else if (pending.query instanceof Query.Lookup lookup) {
-                if (isCheckDue) {
-                    answerLookup(pending, lookup);
+            } else if (pending.query instanceof Query.Lookup) {
+                if (isCheckDue && pending.awaitedPosition != 0) {
+                    answerLookup(pending, pending.awaitedPosition);
                 }
             } else if (isProgressDue && isComputing(pending, nowNanos)) {
                 pending.sendProgress();
@@ -128,7 +130,7 @@ public final class ReplicaQueries {
         }
         int ledger = view.getLedger();
         switch (pending.query) {
-            case Query.Lookup lookup -> answerLookup(pending, lookup);
+            case Query.Lookup lookup -> startLookup(pending, lookup);
             case Query.Statement statement ->
                 answerInBackground(
                         pending,
@@ -168,22 +170,43 @@ public final class ReplicaQueries {
                                 describeReplica() + " cannot read its history: " + cause.getMessage()));
     }
 
-    /** Answers unless the operation is still undecided. */
-    private void answerLookup(PendingQuery pending, Query.Lookup lookup) {
-        long location = view.findLocation(lookup.principal(), lookup.idHigh(), lookup.idLow());
-        if (location < 0) {
-            pending.fail(ErrorCode.NOT_FOUND, "the principal has not used this id on ledger=" + getLedgerCode());
+    private void startLookup(PendingQuery pending, Query.Lookup lookup) {
+        view.lookUpId(lookup.principal(), lookup.idHigh(), lookup.idLow(), position -> {
+            if (position == IdIndex.NOT_FOUND) {
+                pending.fail(ErrorCode.NOT_FOUND, "the principal has not used this id on ledger=" + getLedgerCode());
+            } else if (position == IdIndex.UNAVAILABLE) {
+                pending.fail(ErrorCode.LEDGER_UNAVAILABLE, describeReplica() + " cannot read its archived ids");
+            } else {
+                answerLookup(pending, position);
+            }
+        });
+    }
+
+    /** Answers unless the operation at position is still undecided. */
+    private void answerLookup(PendingQuery pending, long position) {
+        History history = view.getHistory();
+        boolean isDecided = position <= view.getDecidedPosition();
+        pending.awaitedPosition = 0;
+        if (isDecided && !history.isInMemory(position)) {
+            answerInBackground(
+                    pending,
+                    position > history.getLocalPosition() ? queues.choosePageQueue() : queues.statementQueue,
+                    scanner -> createLookupReply(pending, scanner.readRecord(position)));
             return;
         }
-        view.getHistory().read(location, record);
-        if (record.position > view.getDecidedPosition() && record.outcome == Outcome.UNDECIDED) {
-            return;
+        history.read(position, record);
+        if (isDecided || record.outcome != Outcome.UNDECIDED) {
+            pending.finish(pending.encodeAnswer(() -> createLookupReply(pending, record)));
+        } else {
+            pending.awaitedPosition = position;
         }
-        RecordDecoder.getDecidedOutcome(record);
+    }
+
+    private static Reply createLookupReply(PendingQuery pending, HistoryRecord original) {
+        RecordDecoder.getDecidedOutcome(original);
         var page = new RecordPage.Builder();
-        LogPages.addRecord(record, 0, page);
-        long position = Math.max(lookup.position(), record.position);
-        pending.finish(pending.encodeAnswer(() -> new Reply.Records(position, List.of(), page.buildPage())));
+        LogPages.addRecord(original, 0, page);
+        return new Reply.Records(Math.max(pending.query.position(), original.position), List.of(), page.buildPage());
     }
 
     private String describeReplica() {

@@ -17,8 +17,8 @@ public interface ReplicaView {
     /** Every operation through the returned position has had its outcome set in the history. */
     long getDecidedPosition();
 
-    /** Returns the history location of the record that claimed the id, or -1. */
-    long findLocation(long principal, long idHigh, long idLow);
+    /** See {@link com.hexmoor.server.storage.ids.IdIndex#lookUp}. */
+    void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult);
 
     /**
      * Takes a snapshot at the current executed position without pausing execution. visitor sees each account once,

@@ -9,12 +9,9 @@ import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CheckpointStore;
-import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,24 +46,13 @@ final class Checkpointer {
     private long checkpointedDecidedCount;
     private long checkpointedOperationPosition;
     private long completedCount;
-    private final String idDirectory;
-    private byte[] confirmedIdManifest;
     // Of the newest durable checkpoint; 0 without one.
     private long checkpointPosition;
     private long checkpointDecidedPosition;
 
     private @Nullable Attempt attempt;
 
-    Checkpointer(
-            NodeRuntime runtime,
-            LedgerEngine engine,
-            History history,
-            IdIndex idIndex,
-            CheckpointStore store,
-            String idDirectory,
-            byte[] idManifest) {
-        this.idDirectory = idDirectory;
-        confirmedIdManifest = idManifest;
+    Checkpointer(NodeRuntime runtime, LedgerEngine engine, History history, IdIndex idIndex, CheckpointStore store) {
         this.runtime = runtime;
         this.engine = engine;
         this.history = history;
@@ -99,7 +85,7 @@ final class Checkpointer {
                         new ArrayList<>()),
                 new ArrayList<>());
         snapshot.addFiles(ReplicaPart.CHECKPOINTS, store.openSnapshotFiles());
-        snapshot.addFiles(ReplicaPart.IDS, openIdFiles());
+        snapshot.addFiles(ReplicaPart.IDS, idIndex.openSnapshotFiles());
         snapshot.addFiles(ReplicaPart.HISTORY, history.openSnapshotFiles());
         return snapshot;
     }
@@ -115,18 +101,6 @@ final class Checkpointer {
             }
         }
         return attempt == null ? nextStartNanos : attempt.advance(nowNanos);
-    }
-
-    private List<SnapshotFile> openIdFiles() {
-        var files = new ArrayList<SnapshotFile>();
-        var manifest = new ByteReader(confirmedIdManifest);
-        manifest.readVarint();
-        manifest.readVarint();
-        for (; manifest.hasRemaining(); manifest.readVarint()) {
-            files.add(SnapshotFile.open(
-                    runtime.getDisk(), "%s/%016x.run".formatted(idDirectory, manifest.readVarint()), false));
-        }
-        return files;
     }
 
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
@@ -175,7 +149,6 @@ final class Checkpointer {
                 writer.commit(new Metadata(historyPosition, idManifest, engineState.toByteArray()).encode(), () -> {
                     idIndex.confirmCheckpoint();
                     completedCount++;
-                    confirmedIdManifest = Objects.requireNonNull(idManifest);
                     checkpointPosition = historyPosition;
                     checkpointDecidedPosition = decidedPosition;
                     attempt = null;

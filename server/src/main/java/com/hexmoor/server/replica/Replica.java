@@ -2,6 +2,7 @@ package com.hexmoor.server.replica;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
@@ -76,20 +77,22 @@ final class Replica implements ReplicaView {
         accounts.markCheckpointed();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
 
-        idIndex = new IdIndex(
+        history = new History(
                 runtime,
-                directory.getDirectory(ReplicaPart.IDS),
-                metadata == null ? null : metadata.idManifest(),
-                memory.getIdBytes());
+                directory.getDirectory(ReplicaPart.HISTORY),
+                checkpointPosition,
+                ArchivedHistory.open(runtime, ledger));
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
-            history = new History(
+            idIndex = new IdIndex(
                     runtime,
-                    directory.getDirectory(ReplicaPart.HISTORY),
-                    checkpointPosition,
-                    ArchivedHistory.open(runtime, ledger));
+                    ledger,
+                    directory.getDirectory(ReplicaPart.IDS),
+                    metadata == null ? null : metadata.idManifest(),
+                    memory.getIdBytes(),
+                    new HistoryIdRecords(history));
         } catch (CorruptDataException exception) {
-            idIndex.close();
+            history.close();
             throw exception;
         }
         engine = new LedgerEngine(runtime, ledger, accounts, history, idIndex);
@@ -117,14 +120,7 @@ final class Replica implements ReplicaView {
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
-        checkpointer = new Checkpointer(
-                runtime,
-                engine,
-                history,
-                idIndex,
-                checkpoints,
-                directory.getDirectory(ReplicaPart.IDS),
-                metadata == null ? new byte[0] : metadata.idManifest());
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints);
         maintenance = new HistoryMaintenance(
                 runtime,
                 ledger,
@@ -231,8 +227,8 @@ final class Replica implements ReplicaView {
     }
 
     @Override
-    public long findLocation(long principal, long idHigh, long idLow) {
-        return engine.findLocation(principal, idHigh, idLow);
+    public void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult) {
+        idIndex.lookUp(engine.createIdKey(principal, idHigh, idLow), onResult);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.ids.IdIndex.Statistics;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
 
 /** The metrics of one hosted ledger. They follow its host from one open replica to the next. */
 record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
@@ -40,18 +42,35 @@ record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
                 "Checkpoints completed.",
                 () -> host.getReplica().checkpointer.getCompletedCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> host.getRebuildCount());
-        register(
-                "id_filter_bytes",
-                "The heap that the id filter uses; it grows up to a budget.",
-                () -> host.getReplica().idIndex.getStatistics().filterBytes());
-        register(
-                "id_run_reads_total",
-                "Disk reads of the id index, for old duplicates and for the filter's false positives.",
-                () -> host.getReplica().idIndex.getStatistics().runReadCount());
+        registerIdMetrics();
         register(
                 "inbox_bytes",
                 "Received input that is not yet executed.",
                 () -> host.getReplica().inbox.getByteCount());
+    }
+
+    private void registerIdMetrics() {
+        registerId(
+                "filter_bytes", "The heap that the id filter uses; it grows up to a budget.", Statistics::filterBytes);
+        registerId("hot_entries", "Ids that the filter covers.", Statistics::hotCount);
+        registerId("cold_entries", "Unordered ids on local disk that have outgrown the filter.", Statistics::coldCount);
+        registerId("intervals", "Intervals that cover the sealed ordered ids.", Statistics::intervalCount);
+        registerId("unarchived_files", "Sealed id files that the archive lacks.", Statistics::unarchivedFileCount);
+        registerId("cold_checks_total", "Operations whose id check ran in the background.", Statistics::checkCount);
+        registerId("run_reads_total", "Reads of id files by cold checks and lookups.", Statistics::readCount);
+        registerId(
+                "damaged_objects_total",
+                "Reads that found an archived id file missing or damaged.",
+                Statistics::damagedCount);
+        register(
+                "id_check_delay_seconds",
+                "How long the oldest unfinished cold check has waited.",
+                () -> host.getReplica().idIndex.getCheckDelayNanos(runtime.getNanoTime()) / 1e9);
+    }
+
+    private void registerId(String name, String help, ToLongFunction<Statistics> value) {
+        register("id_" + name, help, () ->
+                (double) value.applyAsLong(host.getReplica().idIndex.getStatistics()));
     }
 
     private void register(String name, String help, DoubleSupplier value) {

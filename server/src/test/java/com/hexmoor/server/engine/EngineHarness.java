@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.simulation.ComponentHarness;
@@ -24,12 +25,14 @@ final class EngineHarness {
     final Accounts accounts;
 
     private final History history;
+    private final IdIndex idIndex;
 
     EngineHarness(Map<String, String> settings) {
         NodeRuntime runtime = new ComponentHarness(1, settings).getRuntime();
         history = new History(runtime, "history", 0);
         accounts = new Accounts(runtime);
-        engine = new LedgerEngine(runtime, 0, accounts, history, new IdIndex(runtime, "ids", null, 1 << 20));
+        idIndex = new IdIndex(runtime, 0, "ids", null, 1 << 20, new HistoryIdRecords(history));
+        engine = new LedgerEngine(runtime, 0, accounts, history, idIndex);
     }
 
     static Operation createOpening(long account, long openingBalance) {
@@ -70,7 +73,7 @@ final class EngineHarness {
 
     int readStoredOutcome(long id) {
         var record = new HistoryRecord();
-        history.read(engine.findLocation(PRINCIPAL, 0, id), record);
+        idIndex.lookUp(engine.createIdKey(PRINCIPAL, 0, id), position -> history.read(position, record));
         return record.outcome;
     }
 }

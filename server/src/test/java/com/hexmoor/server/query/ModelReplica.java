@@ -5,6 +5,7 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -86,8 +87,8 @@ final class ModelReplica implements ReplicaView {
 
     /** The model's ids are the positions of their first use. */
     @Override
-    public long findLocation(long principal, long idHigh, long idLow) {
-        return principal == ModelLog.PRINCIPAL && positions.contains(idLow) ? idLow : -1;
+    public void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult) {
+        onResult.accept(principal == ModelLog.PRINCIPAL && positions.contains(idLow) ? idLow : IdIndex.NOT_FOUND);
     }
 
     @Override

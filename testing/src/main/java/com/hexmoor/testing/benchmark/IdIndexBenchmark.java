@@ -1,6 +1,5 @@
 package com.hexmoor.testing.benchmark;
 
-import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -11,21 +10,18 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Fills an id index with random ids, of which 0.5% are retried, then reopens it and looks up old ids. It checks every
- * answer. Arguments: a data directory, the id count in millions, and the memory budget in MiB.
+ * Fills an id index, retrying 0.5% of the ids, then reopens it and retries old ids. It checks every answer. Arguments: a
+ * data directory, the id count in millions, the memory budget in MiB, and optionally "random" (default) or "ordered".
  */
 public final class IdIndexBenchmark {
-    private static final String INDEX_DIRECTORY = "ids";
-    private static final int RECORD_BYTES = 56;
     private static final int GROUP_SIZE = 200;
     private static final int BATCH_SIZE = 2000;
     private static final int REPORT_COUNT = 10;
     private static final int CHECKPOINT_INTERVAL_IDS = 30_000_000;
     private static final int RETRY_WINDOW_IDS = 1_000_000;
-    private static final int LOOKUP_COUNT = 10_000;
+    private static final int OLD_RETRY_COUNT = 200_000;
 
-    private final BenchmarkRuntime runtime;
-    private final IdIndex index;
+    private final IdIndexDriver driver;
     private final long[] hashes = new long[GROUP_SIZE];
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> manifests = new ArrayList<>();
@@ -33,31 +29,52 @@ public final class IdIndexBenchmark {
     private int checkpointCount;
     private long prefetchSum;
 
-    private IdIndexBenchmark(BenchmarkRuntime runtime, long memoryBytes) {
-        this.runtime = runtime;
-        this.index = new IdIndex(runtime, INDEX_DIRECTORY, null, memoryBytes);
+    private IdIndexBenchmark(IdIndexDriver driver) {
+        this.driver = driver;
     }
 
     public static void main(String[] arguments) throws IOException {
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), 1, Map.of());
         long idCount = Long.parseLong(arguments[1]) * 1_000_000;
         long memoryBytes = Long.parseLong(arguments[2]) << 20;
-        byte[] manifest = new IdIndexBenchmark(runtime, memoryBytes).fillIndex(idCount);
+        String idKind = arguments.length > 3 ? arguments[3] : "random";
+        boolean isOrdered = idKind.equals("ordered");
+        if (!isOrdered && !idKind.equals("random")) {
+            throw new IllegalArgumentException("the id kind must be random or ordered, but is " + idKind);
+        }
+        byte[] manifest =
+                new IdIndexBenchmark(new IdIndexDriver(runtime, null, memoryBytes, isOrdered)).fillIndex(idCount);
         // A restarted process does not pay for collecting the first index.
         ManagementFactory.getMemoryMXBean().gc();
-        measureReopening(runtime, manifest, idCount, memoryBytes);
+        long startNanos = System.nanoTime();
+        var reopened = new IdIndexDriver(runtime, manifest, memoryBytes, isOrdered);
+        System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+        measureOldRetries(reopened, idCount);
+        long diskBytes = 0;
+        for (String name : runtime.getDisk().list(IdIndexDriver.DIRECTORY)) {
+            try (var file = runtime.getDisk().open(IdIndexDriver.DIRECTORY + "/" + name)) {
+                diskBytes += file.getSize();
+            }
+        }
+        System.out.printf("disk: %.2f B/id%n", diskBytes / (double) idCount);
     }
 
     private byte[] fillIndex(long count) {
+        long startCpuNanos = getCpuNanos();
         for (int report = 0; report < REPORT_COUNT; report++) {
             measureInsertions(count / REPORT_COUNT);
         }
-        return closeIndex();
+        driver.awaitChecks();
+        startCheckpoint();
+        driver.runUntil(() -> manifests.size() == checkpointCount);
+        driver.index.close();
+        System.out.printf("total: %.1f ns of CPU per id%n", (getCpuNanos() - startCpuNanos) / (double) count);
+        return manifests.getLast();
     }
 
     private void measureInsertions(long count) {
         long startNanos = System.nanoTime();
-        long startReadCount = index.getStatistics().runReadCount();
+        long startReadCount = driver.index.getStatistics().readCount();
         long foregroundNanos = 0;
         for (long endCount = idCount + count; idCount < endCount; ) {
             long batchStartNanos = System.nanoTime();
@@ -68,82 +85,58 @@ public final class IdIndexBenchmark {
             if (idCount % CHECKPOINT_INTERVAL_IDS == 0) {
                 startCheckpoint();
             }
-            runtime.runUntil(index::doWork, () -> !index.isBacklogged());
+            driver.runUntil(() -> !driver.index.isBacklogged());
         }
-        IdIndex.Statistics statistics = index.getStatistics();
+        IdIndex.Statistics statistics = driver.index.getStatistics();
         System.out.printf(
-                "%5dM ids: %6.1f ns/id (%6.1f in calls), %2d runs, filter %4d MiB, %8.3f run reads per 1,000 ids,"
+                "%5dM ids: %6.1f ns/id (%6.1f in claims), %2d runs, filter %4d MiB, %8.3f reads per 1,000 ids,"
                         + " %4.1f B/id written (checksum %x)%n",
                 idCount / 1_000_000,
                 (System.nanoTime() - startNanos) / (double) count,
                 foregroundNanos / (double) count,
                 statistics.runCount(),
                 statistics.filterBytes() >> 20,
-                (statistics.runReadCount() - startReadCount) * 1000.0 / count,
+                (statistics.readCount() - startReadCount) * 1000.0 / count,
                 statistics.writtenBytes() / (double) idCount,
                 prefetchSum & 0xF);
     }
 
     private void insertGroup() {
         for (int item = 0; item < GROUP_SIZE; item++) {
-            hashes[item] = hashId(idCount + item);
+            hashes[item] = IdIndexDriver.hashId(idCount + 1 + item);
         }
-        prefetchSum += index.prefetchAll(hashes, GROUP_SIZE);
-        for (long endCount = idCount + GROUP_SIZE; idCount < endCount; idCount++) {
-            checkLocation(index.findOrInsert(hashId(idCount), idCount * RECORD_BYTES, location -> false), -1);
+        prefetchSum += driver.index.prefetchAll(hashes, GROUP_SIZE);
+        for (int item = 0; item < GROUP_SIZE; item++) {
+            driver.claimId(++idCount);
         }
-        checkDuplicate(index, idCount - 1 - random.nextLong(Math.min(idCount, RETRY_WINDOW_IDS)));
+        driver.retryId(idCount - random.nextLong(Math.min(idCount, RETRY_WINDOW_IDS)));
     }
 
     private void startCheckpoint() {
-        runtime.runUntil(index::doWork, () -> manifests.size() == checkpointCount);
+        driver.runUntil(() -> manifests.size() == checkpointCount);
         checkpointCount++;
-        index.checkpoint(manifest -> {
+        driver.index.checkpoint(manifest -> {
             manifests.add(manifest);
-            index.confirmCheckpoint();
+            driver.index.confirmCheckpoint();
         });
     }
 
-    private byte[] closeIndex() {
-        startCheckpoint();
-        runtime.runUntil(index::doWork, () -> manifests.size() == checkpointCount);
-        index.close();
-        runtime.runCompletions();
-        return manifests.getLast();
-    }
-
-    private static void measureReopening(BenchmarkRuntime runtime, byte[] manifest, long idCount, long memoryBytes) {
+    private static void measureOldRetries(IdIndexDriver driver, long idCount) {
+        var random = new SplittableRandom(2);
         long startNanos = System.nanoTime();
-        var index = new IdIndex(runtime, INDEX_DIRECTORY, manifest, memoryBytes);
-        System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
-        startNanos = System.nanoTime();
-        new SplittableRandom(2).longs(LOOKUP_COUNT, 0, idCount).forEach(id -> checkDuplicate(index, id));
+        for (int batch = 0; batch < OLD_RETRY_COUNT / BATCH_SIZE; batch++) {
+            random.longs(BATCH_SIZE, 1, idCount + 1).forEach(driver::retryId);
+            driver.runUntil(() -> !driver.index.isBacklogged());
+        }
+        driver.awaitChecks();
         System.out.printf(
-                "old duplicate: %.1f us, %.1f run reads%n",
-                (System.nanoTime() - startNanos) / 1e3 / LOOKUP_COUNT,
-                index.getStatistics().runReadCount() / (double) LOOKUP_COUNT);
-        long diskBytes = 0;
-        for (String name : runtime.getDisk().list(INDEX_DIRECTORY)) {
-            try (var file = runtime.getDisk().open(INDEX_DIRECTORY + "/" + name)) {
-                diskBytes += file.getSize();
-            }
-        }
-        System.out.printf("disk: %.2f B/id%n", diskBytes / (double) idCount);
-        index.close();
+                "old retry: %.1f us, %.1f reads%n",
+                (System.nanoTime() - startNanos) / 1e3 / OLD_RETRY_COUNT,
+                driver.index.getStatistics().readCount() / (double) OLD_RETRY_COUNT);
+        driver.index.close();
     }
 
-    private static long hashId(long id) {
-        return AccountTable.hashAccount(id);
-    }
-
-    private static void checkDuplicate(IdIndex index, long id) {
-        long expected = id * RECORD_BYTES;
-        checkLocation(index.findOrInsert(hashId(id), 0, location -> location == expected), expected);
-    }
-
-    private static void checkLocation(long location, long expected) {
-        if (location != expected) {
-            throw new IllegalStateException("index returned location=" + location + ", expected=" + expected);
-        }
+    private static long getCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 }

@@ -2,64 +2,53 @@ package com.hexmoor.testing.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the id index on real workers and a real background thread, whose handoffs the simulator cannot interleave. */
+/** Runs the id index on real workers and background threads, whose handoffs the simulator cannot interleave. */
 class IdIndexThreadingTest {
-    private static final long MEMORY_BYTES = 8 << 20;
+    private static final long MEMORY_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 1000;
-    private static final int ID_COUNT = 600_000;
+    private static final int ID_COUNT = 400_000;
 
-    @Test
-    void workersFindEveryIdWhileFilterSplitsAndRunsMerge(@TempDir Path directory) throws IOException {
-        var runtime = new BenchmarkRuntime(directory, 4, Map.of());
-        var index = new IdIndex(runtime, "ids", null, MEMORY_BYTES);
-        for (int firstId = 0; firstId < ID_COUNT; firstId += BATCH_SIZE) {
-            runByPartition(
-                    runtime,
-                    firstId,
-                    firstId + BATCH_SIZE,
-                    id -> assertThat(claimId(index, id)).isEqualTo(-1));
-            runByPartition(
-                    runtime,
-                    firstId / 2,
-                    firstId / 2 + 50,
-                    id -> assertThat(claimId(index, id)).isEqualTo(id));
-            runtime.runUntil(index::doWork, () -> !index.isBacklogged());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workersFindEveryIdWhileRunsAreMergedSealedAndEvicted(boolean isOrdered, @TempDir Path directory)
+            throws IOException {
+        var runtime = new BenchmarkRuntime(
+                directory, 4, Map.of("id_partition_positions", "20000", "id_buffer_entries", "2000"));
+        var driver = new IdIndexDriver(runtime, null, MEMORY_BYTES, isOrdered);
+        for (int position = 1; position <= ID_COUNT; position += BATCH_SIZE) {
+            runByShard(runtime, position, position + BATCH_SIZE, driver::claimId);
+            runByShard(runtime, position / 2 + 1, position / 2 + 50, driver::retryId);
+            driver.runUntil(() -> !driver.index.isBacklogged());
         }
-        runByPartition(
-                runtime, 0, ID_COUNT, id -> assertThat(claimId(index, id)).isEqualTo(id));
+        driver.awaitChecks();
+        driver.runUntil(() -> driver.index.getStatistics().hotCount() < ID_COUNT / 2);
+        assertThat(driver.index.getStatistics().coldCount() == 0).isEqualTo(isOrdered);
         var manifest = new AtomicReference<byte[]>();
-        index.checkpoint(manifest::set);
-        runtime.runUntil(index::doWork, () -> manifest.get() != null);
-        index.close();
+        driver.index.checkpoint(manifest::set);
+        driver.runUntil(() -> manifest.get() != null);
+        driver.index.close();
 
-        var reopened = new IdIndex(runtime, "ids", manifest.get(), MEMORY_BYTES);
-        runByPartition(
-                runtime,
-                0,
-                ID_COUNT / 10,
-                id -> assertThat(claimId(reopened, id)).isEqualTo(id));
-        reopened.close();
+        var reopened = new IdIndexDriver(runtime, manifest.get(), MEMORY_BYTES, isOrdered);
+        runByShard(runtime, 1, ID_COUNT + 1, reopened::retryId);
+        reopened.awaitChecks();
+        reopened.index.close();
     }
 
-    private static long claimId(IdIndex index, long id) {
-        return index.findOrInsert(AccountTable.hashAccount(id), id, location -> location == id);
-    }
-
-    private static void runByPartition(BenchmarkRuntime runtime, long fromId, long toId, LongConsumer action) {
-        runtime.getWorkers().runAll(IdIndex.PARTITION_COUNT, partition -> {
-            for (long id = fromId; id < toId; id++) {
-                if (IdIndex.getPartition(AccountTable.hashAccount(id)) == partition) {
-                    action.accept(id);
+    private static void runByShard(BenchmarkRuntime runtime, long fromPosition, long toPosition, LongConsumer action) {
+        runtime.getWorkers().runAll(IdIndex.SHARD_COUNT, shard -> {
+            for (long position = fromPosition; position < toPosition; position++) {
+                if (IdIndex.getShard(IdIndexDriver.hashId(position)) == shard) {
+                    action.accept(position);
                 }
             }
         });

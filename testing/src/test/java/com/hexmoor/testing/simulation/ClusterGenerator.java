@@ -43,6 +43,7 @@ final class ClusterGenerator {
 
     ClusterGenerator(RandomChoices random, long seed) {
         this.random = random;
+        IdGenerator.drawSettings(seed, settings);
         recoveryRandom = new RandomChoices(new SplittableRandom(seed ^ RECOVERY_SALT).split());
         messageLimitRandom = new RandomChoices(new SplittableRandom(seed ^ MESSAGE_LIMIT_SALT).split());
         scaleOutRandom = new RandomChoices(new SplittableRandom(seed ^ SCALE_OUT_SALT).split());

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Generates contended operations. The mix itself is drawn from the seed. */
@@ -27,6 +28,7 @@ final class OperationGenerator {
     private final RandomChoices random;
     private final AccountUniverse accounts;
     private final Scheduler scheduler;
+    private final UnaryOperator<TransferId> replaceId;
     private final List<LedgerOperation> generated = new ArrayList<>();
     private final double exchangeRate;
     private final double chainRate;
@@ -42,7 +44,9 @@ final class OperationGenerator {
     private AccountKey chainEnd;
     private long nextId;
 
-    OperationGenerator(RandomChoices random, AccountUniverse accounts, Scheduler scheduler) {
+    OperationGenerator(
+            RandomChoices random, AccountUniverse accounts, Scheduler scheduler, UnaryOperator<TransferId> replaceId) {
+        this.replaceId = replaceId;
         this.random = random;
         this.accounts = accounts;
         this.scheduler = scheduler;
@@ -97,9 +101,11 @@ final class OperationGenerator {
     }
 
     private TransferId createId() {
-        return random.drawChance(0.5)
-                ? TransferId.of(nextId++)
-                : new TransferId(random.source().nextLong(), random.source().nextLong());
+        return replaceId.apply(
+                random.drawChance(0.5)
+                        ? TransferId.of(nextId++)
+                        : new TransferId(
+                                random.source().nextLong(), random.source().nextLong()));
     }
 
     private List<Leg> createLegs() {

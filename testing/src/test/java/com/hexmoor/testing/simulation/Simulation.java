@@ -41,7 +41,7 @@ final class Simulation {
         scheduler = context.getScheduler();
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         supervisor = new Supervisor(context);
-        workload = new Workload(context);
+        workload = new Workload(context, new IdGenerator(seed)::createId);
         archiveFaults = new ArchiveFaults(context, archiveRandom);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
     }

@@ -9,6 +9,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Clients of two principals that open the accounts, and then send bursts of operations and reads in an open loop. */
@@ -32,10 +33,15 @@ final class Workload {
     private int unsentCount;
 
     Workload(SimulationContext context) {
+        this(context, UnaryOperator.identity());
+    }
+
+    /** replaceId maps each new id, a counter or a random one, to the id that is sent. */
+    Workload(SimulationContext context, UnaryOperator<TransferId> replaceId) {
         this.context = context;
         random = context.getRandom();
         accounts = new AccountUniverse(random, context.getLedgers().getCodes());
-        generator = new OperationGenerator(random, accounts, context.getScheduler());
+        generator = new OperationGenerator(random, accounts, context.getScheduler(), replaceId);
         admin = new SimulatedClient(context, ADMIN, ClusterGenerator.ADMIN_TOKEN, ADMIN_TIMEOUT_MILLIS);
         maxBatchSize = (int) random.drawLogUniform(1, 60);
         readRate = random.source().nextDouble(0.8);

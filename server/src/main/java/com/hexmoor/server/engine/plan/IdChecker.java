@@ -1,44 +1,24 @@
 package com.hexmoor.server.engine.plan;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
-import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.storage.ids.IdKey;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 
-/** Claims the ids of one shard. The index only proposes candidates; the stored record decides. */
-public final class IdChecker extends Padded {
+/** Claims the ids of one shard. It uses only memory, and leaves what that cannot decide to a cold check. */
+final class IdChecker extends Padded {
     private final IdIndex index;
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
-    private final ByteReader reader = new ByteReader();
-    private final Operation decoded = new Operation();
+    private final RecordMatcher matcher = new RecordMatcher();
     private final int shard;
     private long[] prefetchHashes = {};
-    private boolean sameContent;
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
-
-    /** Allocated by the claiming thread, so that writing it for every id causes no false sharing. */
-    private final class Claim implements LongPredicate {
-        final PlanInput input;
-        int inputIndex;
-
-        Claim(PlanInput input) {
-            this.input = input;
-        }
-
-        @Override
-        public boolean test(long position) {
-            return matchesClaimed(input, inputIndex, position);
-        }
-    }
 
     IdChecker(IdIndex index, History history, int shard) {
         this.index = index;
@@ -47,24 +27,27 @@ public final class IdChecker extends Padded {
     }
 
     static int getShard(long idHash, int shardCount) {
-        return IdIndex.getPartition(idHash) * shardCount / IdIndex.PARTITION_COUNT;
+        return IdIndex.getShard(idHash) * shardCount / IdIndex.SHARD_COUNT;
     }
 
-    /** Claims the ids in this checker's shard of plans, and marks the operations whose ids were already claimed. */
+    /** Claims the ids in this checker's shard of plans, and marks the operations that are repeats or pending. */
     void claimIds(Plan... plans) {
         prefetchIds(plans);
-        var claim = new Claim(plans[0].input);
         for (Plan plan : plans) {
+            long[] fields = plan.idFields;
             int limit = plan.idRegions.getLimit(shard);
             for (int item = plan.idRegions.getStart(shard); item < limit; item++) {
-                claimId(plan, plan.idOperations[item], claim, plan.idHashes[item]);
+                int operation = plan.idOperations[item];
+                long hash = plan.idHashes[item];
+                long space = fields[Plan.ID_FIELD_COUNT * item];
+                long high = fields[Plan.ID_FIELD_COUNT * item + 1];
+                long low = fields[Plan.ID_FIELD_COUNT * item + 2];
+                long result = index.claim(hash, space, high, low, plan.getPosition(operation));
+                if (result != IdIndex.FRESH) {
+                    resolveClaim(plan, operation, new IdKey(hash, space, high, low), result);
+                }
             }
         }
-    }
-
-    /** Returns the position of the record that claimed the key, or -1. */
-    public long findLocation(long hash, long space, long high, long low) {
-        return index.find(hash, position -> hasKey(position, space, high, low));
     }
 
     private void prefetchIds(Plan[] plans) {
@@ -81,50 +64,24 @@ public final class IdChecker extends Padded {
         prefetchSum += index.prefetchAll(prefetchHashes, count);
     }
 
-    private void claimId(Plan plan, int operation, Claim claim, long idHash) {
-        claim.inputIndex = plan.firstIndex + operation;
-        long originalPosition = index.findOrInsert(idHash, plan.getPosition(operation), claim);
-        if (originalPosition >= 0) {
-            plan.originalPositions[operation] = originalPosition;
-            plan.hasSameContent[operation] = sameContent;
+    private void resolveClaim(Plan plan, int operation, IdKey key, long claimResult) {
+        if (claimResult < 0 && Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
+            index.claimFresh(key, plan.getPosition(operation));
+            return;
+        }
+        PlanInput input = plan.input;
+        int offset = input.payloadOffsets[plan.firstIndex + operation];
+        int length = input.payloadLengths[plan.firstIndex + operation];
+        if (claimResult > 0 && history.isInMemory(claimResult)) {
+            history.read(claimResult, record);
+            plan.originalPositions[operation] = claimResult;
+            plan.hasSameContent[operation] = matcher.hasSameContent(record, input.bytes, offset, length);
             plan.isRepeat[operation] = true;
-            plan.routes[operation] = Plan.GENERAL;
+        } else {
+            byte[] payload = Arrays.copyOfRange(input.bytes, offset, offset + length);
+            index.startCheck(key, plan.getPosition(operation), claimResult, payload);
+            plan.isPending[operation] = true;
         }
-    }
-
-    private boolean matchesClaimed(PlanInput input, int claimedIndex, long position) {
-        int offset = input.payloadOffsets[claimedIndex];
-        int length = input.payloadLengths[claimedIndex];
-        long space = decodeKeySpace(input.bytes, offset, length);
-        if (!hasKey(position, space, decoded.idHigh, IdKeys.getLow(decoded))) {
-            return false;
-        }
-        sameContent = Arrays.equals(
-                input.bytes,
-                findBodyOffset(input.bytes, offset, length),
-                offset + length,
-                record.bytes,
-                findBodyOffset(record.bytes, record.payloadOffset, record.payloadLength),
-                record.payloadOffset + record.payloadLength);
-        return true;
-    }
-
-    /** Returns the offset that follows a payload's principal. */
-    private int findBodyOffset(byte[] bytes, int offset, int length) {
-        reader.wrap(bytes, offset, length).readVarint();
-        return reader.getOffset();
-    }
-
-    private boolean hasKey(long position, long space, long high, long low) {
-        history.read(position, record);
-        return decodeKeySpace(record.bytes, record.payloadOffset, record.payloadLength) == space
-                && decoded.idHigh == high
-                && IdKeys.getLow(decoded) == low;
-    }
-
-    private long decodeKeySpace(byte[] bytes, int offset, int length) {
-        long principal = reader.wrap(bytes, offset, length).readVarint();
-        OperationCodec.decode(reader, decoded);
-        return IdKeys.getSpace(principal, decoded);
+        plan.routes[operation] = Plan.GENERAL;
     }
 }

@@ -30,6 +30,9 @@ public final class Plan extends Padded {
     /** Like GENERAL, and it is certain to be rejected. */
     static final byte REJECTED = 3;
 
+    /** An id's space, high and low. */
+    static final int ID_FIELD_COUNT = 3;
+
     // An operation's descriptor is its shape below these.
     private static final int ID_RANK_SHIFT = 20;
     private static final int EXPIRED_FLAG = 1 << 28;
@@ -49,6 +52,7 @@ public final class Plan extends Padded {
     // The ids to claim, by the shard of the id index.
     PlanRegions idRegions;
     long[] idHashes = {};
+    long[] idFields = {};
     int[] idOperations = {};
 
     /** Decoding sets a route. After that, any worker may change it to GENERAL or REJECTED. */
@@ -150,6 +154,11 @@ public final class Plan extends Padded {
         checks.acquireDecodedLines(checkStarts[operationCount]);
         for (int shard = 0; shard < idRegions.shardCount; shard++) {
             Arrays.fill(idHashes, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
+            Arrays.fill(
+                    idFields,
+                    ID_FIELD_COUNT * idRegions.getStart(shard),
+                    ID_FIELD_COUNT * idRegions.getLimit(shard),
+                    0);
             Arrays.fill(idOperations, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
         }
         Arrays.fill(routes, 0, operationCount, DIRECT);
@@ -163,6 +172,7 @@ public final class Plan extends Padded {
         int start = idRegions.getStart(idShard);
         int limit = idRegions.getLimit(idShard);
         return CacheLines.load(idHashes, start, limit)
+                + CacheLines.load(idFields, ID_FIELD_COUNT * start, ID_FIELD_COUNT * limit)
                 + CacheLines.load(idOperations, start, limit)
                 + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
     }
@@ -209,6 +219,7 @@ public final class Plan extends Padded {
     private void growOperations(int count) {
         idRegions = new PlanRegions(idRegions.shardCount, count);
         idHashes = new long[idRegions.getCapacity()];
+        idFields = new long[ID_FIELD_COUNT * idRegions.getCapacity()];
         idOperations = new int[idRegions.getCapacity()];
         int capacity = idRegions.getRegionCapacity();
         routes = new byte[capacity];
@@ -234,9 +245,14 @@ public final class Plan extends Padded {
             if (checkCount + decoded.legCount + decoded.conditionCount >= checks.regions.getRegionCapacity()) {
                 return false;
             }
-            long idHash = idKeys.hashKey(principal, decoded);
+            long idSpace = IdKeys.getSpace(principal, decoded);
+            long idLow = IdKeys.getLow(decoded);
+            long idHash = idKeys.hashKey(idSpace, decoded.idHigh, idLow);
             int idIndex = idRegions.allocateIndex(IdChecker.getShard(idHash, idRegions.shardCount));
             idHashes[idIndex] = idHash;
+            idFields[ID_FIELD_COUNT * idIndex] = idSpace;
+            idFields[ID_FIELD_COUNT * idIndex + 1] = decoded.idHigh;
+            idFields[ID_FIELD_COUNT * idIndex + 2] = idLow;
             idOperations[idIndex] = operation;
             describeOperation(operation);
             checkCount = switch (decoded.type) {

@@ -117,7 +117,7 @@ public final class PlanPipeline {
         input = runner.input;
         shards = runner.shards;
         decider = runner.decider;
-        idCheckers = new IdChecker[Math.min(2 * shards.length, IdIndex.PARTITION_COUNT)];
+        idCheckers = new IdChecker[Math.min(2 * shards.length, IdIndex.SHARD_COUNT)];
         Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, runner.history, shard));
         Arrays.setAll(rounds, index -> new Round(runner, () -> createPlan.apply(idCheckers.length)));
     }

@@ -14,9 +14,9 @@ public final class PlanRunner {
     final PlanInput input;
     final History history;
     final AccountShard[] shards;
-    public final IdChecker idChecker;
     final Decider decider;
 
+    private final IdChecker idChecker;
     private final PlanResults inlineResults;
 
     /** plan must have one id shard. */

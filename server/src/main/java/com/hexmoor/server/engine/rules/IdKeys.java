@@ -9,10 +9,6 @@ import com.hexmoor.protocol.codec.Operation;
  * @param salt keeps a client from choosing ids that collide in the index
  */
 public record IdKeys(long salt) {
-    public long hashKey(long principal, Operation operation) {
-        return hashKey(getSpace(principal, operation), operation.idHigh, getLow(operation));
-    }
-
     public long hashKey(long space, long high, long low) {
         return mix(mix(mix(space + salt) ^ high) ^ low);
     }

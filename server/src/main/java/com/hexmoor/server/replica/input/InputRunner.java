@@ -73,6 +73,10 @@ public final class InputRunner {
 
     /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
     public long doWork(long nowNanos, boolean diskFull) {
+        if (idIndex.deliverChecks(engine.getIdCheckListener()) > 0) {
+            // Their outcomes narrow the bounds that the next input sees.
+            engine.doWork(nowNanos);
+        }
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
         balances.doWork();
         return deadline;
@@ -90,7 +94,7 @@ public final class InputRunner {
                 saturated,
                 saturatedAccounts,
                 engine.collectHashes(),
-                0,
+                (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 memory.getFreeAccountCount());
     }
 

@@ -1,197 +1,178 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The id index's entries that are not yet in a run. Each key prefix has an append-only shard, so an insertion is a
- * sequential write, and the few lookups that pass the filter scan one shard. Threads may use distinct partitions
- * concurrently.
+ * The claims that are not yet in a run, with their whole ids. Each shard is append-only, so an insertion is a sequential
+ * write. Threads may use distinct shards concurrently.
  */
-final class IdBuffer implements IdSource {
-    static final int BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
+final class IdBuffer {
+    static final int BYTES_PER_ENTRY = 5 * Long.BYTES + Integer.BYTES;
 
+    /** A claim is its value, space, high, low and key. */
+    private static final int CLAIM_LONGS = 5;
+    /** Shards are short enough to scan, and few enough that their ends stay in the cache. */
     private static final int SHARD_ENTRY_BITS = 14;
-    private static final int MAX_CHUNK_ENTRIES = 1024;
-    private static final int HIGH_KEY_BITS = KEY_BITS - Integer.SIZE;
-    private static final long HIGH_KEY_MASK = (1L << HIGH_KEY_BITS) - 1;
-    /** Keeps the partitions' counts in separate cache lines. */
-    private static final int COUNT_STRIDE = 16;
 
-    private static final int[] NO_KEYS = {};
-    private static final long[] NO_LOCATIONS = {};
+    private static final int CHUNK_ENTRY_COUNT = 1024;
 
-    /** An entry is the key's low 32 bits, which a lookup scans, and (location << 16 | the key's high 16 bits). */
-    private static final class Shard {
-        int[][] keyChunks = new int[1][];
-        long[][] locationChunks = new long[1][];
+    interface ClaimVisitor {
+        void visitClaim(long domain, long high, long low, long position);
+    }
+
+    private static final class Shard extends Padded {
+        int[] lowKeys = {};
+        long[] claims = {};
         int count;
+        long firstPosition = Long.MAX_VALUE;
 
-        // The chunks that the last entry went to; reaching them through the arrays would cost two more cache misses.
-        int[] tailKeys = NO_KEYS;
-        long[] tailLocations = NO_LOCATIONS;
+        boolean hasId(int index, long space, long high, long low) {
+            int offset = CLAIM_LONGS * index;
+            return claims[offset + 1] == space && claims[offset + 2] == high && claims[offset + 3] == low;
+        }
 
-        Shard copy() {
-            var copy = new Shard();
-            copy.keyChunks = keyChunks;
-            copy.locationChunks = locationChunks;
-            copy.count = count;
-            return copy;
+        long getPosition(int index) {
+            return claims[CLAIM_LONGS * index] >>> IdSource.TAG_BITS;
         }
     }
 
-    private final int capacity;
+    private final Shard[] shards;
     private final int shardShift;
-    private final int chunkShift;
-    private final int chunkMask;
-    private final @Nullable Shard[] shards;
-    private final long[] partitionCounts = new long[(IdIndex.PARTITION_COUNT + 1) * COUNT_STRIDE];
+    private final int shardCapacity;
 
     /** Creates a buffer tuned for capacity entries. It allocates on demand and accepts more. */
     IdBuffer(int capacity) {
-        this.capacity = capacity;
-        int shardCount = Math.max(IdIndex.PARTITION_COUNT, Integer.highestOneBit(capacity >>> SHARD_ENTRY_BITS));
-        int chunkEntries = Math.clamp(Integer.highestOneBit(capacity / shardCount / 16), 4, MAX_CHUNK_ENTRIES);
-        this.shards = new Shard[shardCount];
-        this.shardShift = KEY_BITS - Integer.numberOfTrailingZeros(shardCount);
-        this.chunkShift = Integer.numberOfTrailingZeros(chunkEntries);
-        this.chunkMask = chunkEntries - 1;
+        shards = new Shard[Math.max(IdIndex.SHARD_COUNT, Integer.highestOneBit(capacity >>> SHARD_ENTRY_BITS))];
+        shardShift = IdSource.KEY_BITS - Integer.numberOfTrailingZeros(shards.length);
+        Arrays.setAll(shards, _ -> new Shard());
+        shardCapacity = (capacity + capacity / 8) / shards.length;
     }
 
-    void add(long key, long location) {
-        Shard shard = shards[(int) (key >>> shardShift)];
-        if (shard == null) {
-            shard = new Shard();
-            shards[(int) (key >>> shardShift)] = shard;
+    void add(long hash, long space, long high, long low, long position) {
+        Shard shard = shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
+        int index = shard.count++;
+        if (index == shard.lowKeys.length) {
+            growShard(shard);
         }
-        int chunk = shard.count >>> chunkShift;
-        int offset = shard.count++ & chunkMask;
-        if (offset == 0) {
-            allocateChunk(shard, chunk);
-        }
-        shard.tailKeys[offset] = (int) key;
-        shard.tailLocations[offset] = location << HIGH_KEY_BITS | key >>> Integer.SIZE;
-        partitionCounts[(IdIndex.getPartition(key << (Long.SIZE - KEY_BITS)) + 1) * COUNT_STRIDE]++;
+        shard.lowKeys[index] = (int) (hash >>> IdSource.KEY_SHIFT);
+        long[] claims = shard.claims;
+        claims[CLAIM_LONGS * index] = position << IdSource.TAG_BITS | IdKey.getTag(IdKey.getDomain(space, high, low));
+        claims[CLAIM_LONGS * index + 1] = space;
+        claims[CLAIM_LONGS * index + 2] = high;
+        claims[CLAIM_LONGS * index + 3] = low;
+        claims[CLAIM_LONGS * index + 4] = hash >>> IdSource.KEY_SHIFT;
+        shard.firstPosition = Math.min(shard.firstPosition, position);
     }
 
-    /** Loads the memory that adding key will write. The caller must consume the result. */
-    long prefetchTail(long key) {
-        Shard shard = shards[(int) (key >>> shardShift)];
-        if (shard == null) {
-            return 0;
-        }
-        int offset = shard.count & chunkMask;
-        return shard.tailKeys[offset] + shard.tailLocations[offset];
-    }
-
-    /** Returns a location of key that satisfies isMatch, or -1. Newer chunks are searched first. */
-    long find(long key, LongPredicate isMatch) {
-        Shard shard = shards[(int) (key >>> shardShift)];
-        if (shard == null) {
-            return -1;
-        }
-        for (int chunk = (shard.count - 1) >> chunkShift; chunk >= 0; chunk--) {
-            int[] keys = shard.keyChunks[chunk];
-            int length = Math.min(keys.length, shard.count - (chunk << chunkShift));
-            if (!containsValue(keys, length, (int) key)) {
-                continue;
-            }
-            long[] words = shard.locationChunks[chunk];
-            for (int offset = 0; offset < length; offset++) {
-                if (keys[offset] == (int) key
-                        && (words[offset] & HIGH_KEY_MASK) == key >>> Integer.SIZE
-                        && isMatch.test(words[offset] >>> HIGH_KEY_BITS)) {
-                    return words[offset] >>> HIGH_KEY_BITS;
+    /** Returns the position that claimed the id, or 0. */
+    long findPosition(long hash, long space, long high, long low) {
+        Shard shard = shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
+        long key = hash >>> IdSource.KEY_SHIFT;
+        // Newest first, because most duplicates are prompt retries.
+        for (int limit = shard.count; limit > 0; limit -= CHUNK_ENTRY_COUNT) {
+            int start = Math.max(0, limit - CHUNK_ENTRY_COUNT);
+            if (containsValue(shard.lowKeys, start, limit, (int) key)) {
+                for (int index = start; index < limit; index++) {
+                    if (shard.lowKeys[index] == (int) key && shard.hasId(index, space, high, low)) {
+                        return shard.getPosition(index);
+                    }
                 }
             }
         }
-        return -1;
+        return 0;
     }
 
-    @Override
-    public long getEntryCount() {
+    long getEntryCount() {
         long total = 0;
-        for (int index = COUNT_STRIDE; index < partitionCounts.length; index += COUNT_STRIDE) {
-            total += partitionCounts[index];
+        for (Shard shard : shards) {
+            total += shard.count;
         }
         return total;
     }
 
-    /** Returns the current entries, for range reads on another thread while this buffer grows. */
-    IdBuffer createSnapshot() {
-        var snapshot = new IdBuffer(capacity);
-        System.arraycopy(partitionCounts, 0, snapshot.partitionCounts, 0, partitionCounts.length);
-        for (int index = 0; index < shards.length; index++) {
-            Shard shard = shards[index];
-            snapshot.shards[index] = shard == null ? null : shard.copy();
+    /** Returns the lowest position, or Long.MAX_VALUE. */
+    long getFirstPosition() {
+        long position = Long.MAX_VALUE;
+        for (Shard shard : shards) {
+            position = Math.min(position, shard.firstPosition);
         }
-        return snapshot;
+        return position;
     }
 
-    @Override
-    public void readRange(long fromKey, long toKey, IdEntries into) {
-        readRangeSince(null, fromKey, toKey, into);
+    /** Returns the highest position among the shards' latest entries, or 0. */
+    long getLatestPosition() {
+        long position = 0;
+        for (Shard shard : shards) {
+            position = shard.count == 0 ? position : Math.max(position, shard.getPosition(shard.count - 1));
+        }
+        return position;
     }
 
-    /** Like {@link #readRange}, without the entries that an earlier snapshot of this buffer holds. */
-    void readRangeSince(@Nullable IdBuffer snapshot, long fromKey, long toKey, IdEntries into) {
-        int lastIndex = (int) ((toKey - 1) >>> shardShift);
-        for (int index = (int) (fromKey >>> shardShift); index <= lastIndex; index++) {
-            Shard shard = shards[index];
-            Shard earlier = snapshot == null ? null : snapshot.shards[index];
-            if (shard != null) {
-                readShard(shard, earlier == null ? 0 : earlier.count, fromKey, toKey, into);
+    void visitClaims(ClaimVisitor visitor) {
+        for (Shard shard : shards) {
+            for (int index = 0; index < shard.count; index++) {
+                long high = shard.claims[CLAIM_LONGS * index + 2];
+                long low = shard.claims[CLAIM_LONGS * index + 3];
+                long domain = IdKey.getDomain(shard.claims[CLAIM_LONGS * index + 1], high, low);
+                visitor.visitClaim(domain, high, low, shard.getPosition(index));
             }
         }
+    }
+
+    /** Returns the entries with positions in [firstPosition, lastPosition]. */
+    IdSource selectPositions(long firstPosition, long lastPosition) {
+        long firstValue = firstPosition << IdSource.TAG_BITS;
+        long lastValue = lastPosition << IdSource.TAG_BITS | IdSource.TAG_MASK;
+        return (fromKey, toKey, into) -> {
+            int lastShard = (int) ((toKey - 1) >>> shardShift);
+            for (int index = (int) (fromKey >>> shardShift); index <= lastShard; index++) {
+                for (int start = 0; start < shards[index].count; start += CHUNK_ENTRY_COUNT) {
+                    copyEntries(shards[index], start, fromKey, toKey - 1, firstValue, lastValue, into);
+                }
+            }
+        };
     }
 
     /** Removes the entries and keeps the memory, which spares the garbage collector from copying it again. */
     void clear() {
-        Arrays.fill(partitionCounts, 0);
         for (Shard shard : shards) {
-            if (shard != null) {
-                shard.count = 0;
-            }
+            shard.count = 0;
+            shard.firstPosition = Long.MAX_VALUE;
         }
     }
 
     // The compiler vectorizes a minimum, but not a loop that exits early.
-    private static boolean containsValue(int[] values, int length, int value) {
+    private static boolean containsValue(int[] values, int start, int limit, int value) {
         int pattern = value ^ Integer.MIN_VALUE;
         int minimum = Integer.MAX_VALUE;
-        for (int index = 0; index < length; index++) {
+        for (int index = start; index < limit; index++) {
             minimum = Math.min(minimum, values[index] ^ pattern);
         }
         return minimum == Integer.MIN_VALUE;
     }
 
-    private void allocateChunk(Shard shard, int chunk) {
-        if (chunk == shard.keyChunks.length) {
-            shard.keyChunks = Arrays.copyOf(shard.keyChunks, 2 * chunk);
-            shard.locationChunks = Arrays.copyOf(shard.locationChunks, 2 * chunk);
-        }
-        if (shard.keyChunks[chunk] == null) {
-            shard.keyChunks[chunk] = new int[chunkMask + 1];
-            shard.locationChunks[chunk] = new long[chunkMask + 1];
-        }
-        shard.tailKeys = shard.keyChunks[chunk];
-        shard.tailLocations = shard.locationChunks[chunk];
+    private void growShard(Shard shard) {
+        int length = shard.lowKeys.length;
+        int capacity = Math.max(length + length / 4 + 4, Math.min(4 * length, shardCapacity));
+        shard.lowKeys = Arrays.copyOf(shard.lowKeys, capacity);
+        shard.claims = Arrays.copyOf(shard.claims, CLAIM_LONGS * capacity);
     }
 
-    private void readShard(Shard shard, int firstIndex, long fromKey, long toKey, IdEntries into) {
-        into.ensureSpace(shard.count - firstIndex);
+    private static void copyEntries(
+            Shard shard, int start, long firstKey, long lastKey, long firstValue, long lastValue, IdEntries into) {
+        int limit = Math.min(shard.count, start + CHUNK_ENTRY_COUNT);
+        into.ensureSpace(limit - start);
         long[] keys = into.keys;
-        long[] locations = into.locations;
+        long[] values = into.values;
         int count = into.count;
-        for (int index = firstIndex; index < shard.count; index++) {
-            long word = shard.locationChunks[index >>> chunkShift][index & chunkMask];
-            long key = (word & HIGH_KEY_MASK) << Integer.SIZE
-                    | Integer.toUnsignedLong(shard.keyChunks[index >>> chunkShift][index & chunkMask]);
+        for (int index = start; index < limit; index++) {
+            long key = shard.claims[CLAIM_LONGS * index + 4];
+            long value = shard.claims[CLAIM_LONGS * index];
             keys[count] = key;
-            locations[count] = word >>> HIGH_KEY_BITS;
-            // Adds 1 if fromKey <= key < toKey; a branch here would be unpredictable.
-            count += (int) ((~(key - fromKey) & (key - toKey)) >>> 63);
+            values[count] = value;
+            // Adds 1 if both are in range; a branch here would be unpredictable.
+            count += (int) (~((key - firstKey) | (lastKey - key) | (value - firstValue) | (lastValue - value)) >>> 63);
         }
         into.count = count;
     }

@@ -1,99 +1,121 @@
 package com.hexmoor.server.storage.ids;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
-/** A reusable list of (key, location) pairs, for one thread at a time. */
+/** A reusable list of (key, value) pairs, for one thread at a time. */
 final class IdEntries {
-    /** The number of entries to process at once so that they stay in the L2 cache. */
-    private static final int RANGE_ENTRY_BITS = 14;
-
-    private static final int MAX_RADIX_BITS = 11;
+    private static final int MAX_RADIX_BITS = 10;
 
     long[] keys = new long[0];
-    long[] locations = new long[0];
+    long[] values = new long[0];
     int count;
 
     private long[] spareKeys = new long[0];
-    private long[] spareLocations = new long[0];
-    private byte[] readBuffer = new byte[0];
-
-    /** Returns the number of leading key bits that divide entryCount entries into cache-sized ranges. */
-    static int getRangeDepth(long entryCount) {
-        return Long.SIZE - Long.numberOfLeadingZeros(entryCount >>> RANGE_ENTRY_BITS >>> 1);
-    }
+    private long[] spareValues = new long[0];
+    private int[] digitStarts = new int[0];
+    private byte[] pageBuffer = new byte[0];
 
     /** Makes the arrays large enough for additionalCount more entries. */
     void ensureSpace(int additionalCount) {
         if (keys.length - count < additionalCount) {
-            int capacity = Math.max(count + additionalCount, keys.length + keys.length / 2);
+            int capacity = Math.max(count + additionalCount, keys.length + keys.length / 4);
             keys = Arrays.copyOf(keys, capacity);
-            locations = Arrays.copyOf(locations, capacity);
+            values = Arrays.copyOf(values, capacity);
         }
     }
 
-    /** Returns scratch space of at least byteCount for a source's encoded blocks. */
-    byte[] getReadBuffer(int byteCount) {
-        if (readBuffer.length < byteCount) {
-            readBuffer = new byte[byteCount + byteCount / 4];
+    /** Replaces the entries with those of source from startIndex on. */
+    void copyFrom(IdEntries source, int startIndex) {
+        count = 0;
+        ensureSpace(source.count - startIndex);
+        count = source.count - startIndex;
+        System.arraycopy(source.keys, startIndex, keys, 0, count);
+        System.arraycopy(source.values, startIndex, values, 0, count);
+    }
+
+    /** Removes the entries from startIndex on whose value fails isRetained. */
+    void retainValues(int startIndex, LongPredicate isRetained) {
+        int target = startIndex;
+        for (int index = startIndex; index < count; index++) {
+            keys[target] = keys[index];
+            values[target] = values[index];
+            target += isRetained.test(values[index]) ? 1 : 0;
         }
-        return readBuffer;
+        count = target;
+    }
+
+    /** Returns scratch space of at least byteCount for encoded pages. */
+    byte[] getPageBuffer(int byteCount) {
+        if (pageBuffer.length < byteCount) {
+            pageBuffer = new byte[byteCount + byteCount / 4];
+        }
+        return pageBuffer;
     }
 
     /**
-     * Sorts by key, given that all keys share their leading depth bits. Keys are uniform, so two radix passes over the
-     * next bits leave only a few neighbors for the insertion sort.
+     * Sorts the entries from startIndex on, whose keys are in [fromKey, toKey), by key and then by value. Keys are
+     * uniform, so two radix passes over their leading bits leave only a few neighbors for the insertion sort.
      */
-    void sort(int depth) {
-        int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
-        int radixBits = Math.min(Math.min(countBits / 2 + 3, MAX_RADIX_BITS), (IdSource.KEY_BITS - depth) / 2);
-        int shift = IdSource.KEY_BITS - depth - radixBits;
-        distributeEntries(shift - radixBits, radixBits);
-        distributeEntries(shift, radixBits);
-        for (int index = 1; index < count; index++) {
-            if (keys[index] < keys[index - 1]) {
+    void sort(int startIndex, long fromKey, long toKey) {
+        int radixBits = Math.min(IdLayout.countBits(count - startIndex) / 2 + 3, MAX_RADIX_BITS);
+        int highShift = Math.max(radixBits, IdLayout.countBits(toKey - fromKey - 1) - radixBits);
+        int lowShift = highShift - radixBits;
+        int digitCount = 1 << radixBits;
+        if (digitStarts.length < 2 * digitCount) {
+            digitStarts = new int[2 * digitCount];
+        }
+        int[] counts = digitStarts;
+        Arrays.fill(counts, 0, 2 * digitCount, 0);
+        for (int index = startIndex; index < count; index++) {
+            long offset = keys[index] - fromKey;
+            counts[(int) (offset >>> lowShift) & (digitCount - 1)]++;
+            counts[digitCount + (int) (offset >>> highShift)]++;
+        }
+        distributeEntries(startIndex, fromKey, lowShift, 0, digitCount);
+        distributeEntries(startIndex, fromKey, highShift, digitCount, digitCount);
+        for (int index = startIndex + 1; index < count; index++) {
+            if (keys[index] <= keys[index - 1]) {
                 insertEntry(index);
             }
         }
     }
 
-    private void distributeEntries(int shift, int radixBits) {
+    private void distributeEntries(int startIndex, long fromKey, int shift, int firstDigit, int digitCount) {
         if (spareKeys.length < count) {
             spareKeys = new long[keys.length];
-            spareLocations = new long[keys.length];
+            spareValues = new long[keys.length];
+        }
+        int[] starts = digitStarts;
+        for (int digit = firstDigit, start = startIndex; digit < firstDigit + digitCount; digit++) {
+            int entryCount = starts[digit];
+            starts[digit] = start;
+            start += entryCount;
         }
         long[] sourceKeys = keys;
-        long[] sourceLocations = locations;
-        int[] starts = new int[1 << radixBits];
-        int mask = starts.length - 1;
-        for (int index = 0; index < count; index++) {
-            starts[(int) (sourceKeys[index] >>> shift) & mask]++;
-        }
-        for (int digit = 0, start = 0; digit <= mask; digit++) {
-            int digitCount = starts[digit];
-            starts[digit] = start;
-            start += digitCount;
-        }
+        long[] sourceValues = values;
         keys = spareKeys;
-        locations = spareLocations;
-        for (int index = 0; index < count; index++) {
+        values = spareValues;
+        for (int index = startIndex; index < count; index++) {
             long key = sourceKeys[index];
-            int target = starts[(int) (key >>> shift) & mask]++;
+            int target = starts[firstDigit + ((int) ((key - fromKey) >>> shift) & (digitCount - 1))]++;
             keys[target] = key;
-            locations[target] = sourceLocations[index];
+            values[target] = sourceValues[index];
         }
         spareKeys = sourceKeys;
-        spareLocations = sourceLocations;
+        spareValues = sourceValues;
     }
 
     private void insertEntry(int index) {
         long key = keys[index];
-        long location = locations[index];
+        long value = values[index];
         int target = index;
-        for (; target > 0 && keys[target - 1] > key; target--) {
+        while (target > 0 && (keys[target - 1] > key || (keys[target - 1] == key && values[target - 1] > value))) {
             keys[target] = keys[target - 1];
-            locations[target] = locations[target - 1];
+            values[target] = values[target - 1];
+            target--;
         }
         keys[target] = key;
-        locations[target] = location;
+        values[target] = value;
     }
 }

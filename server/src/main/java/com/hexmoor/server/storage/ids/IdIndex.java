@@ -1,290 +1,353 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.storage.StorageQueue;
-import java.util.ArrayList;
+import com.hexmoor.server.storage.SnapshotFile;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the hash of an id to locations in the history. It keeps only the hash's leading 48 bits, which must be well
- * mixed, so the caller confirms each candidate against the stored record.
+ * Maps every id that a ledger has seen to the position of its first use, in bounded memory. A filter proves an id absent
+ * from the recent claims, and intervals prove it absent from the older ones. What they cannot prove becomes a cold check,
+ * which reads files in the background. docs/ids.md describes the design.
  *
- * <p>New entries go to an {@link IdBuffer}, full buffers become sorted {@link IdRun} files, and one {@link IdFilter}
- * covers both. Workers may call the lookup methods concurrently for distinct partitions; every other method belongs to
- * the node thread, while no worker runs.
+ * <p>Workers may call {@link #prefetchAll}, {@link #claim}, {@link #claimFresh} and {@link #startCheck} concurrently for
+ * distinct shards. Every other method belongs to the node thread, while no worker runs. Only opening reads the disk.
  */
 public final class IdIndex {
-    public static final int PARTITION_COUNT = 8;
+    public static final int SHARD_COUNT = 8;
 
-    private static final int KEY_SHIFT = Long.SIZE - IdSource.KEY_BITS;
-    private static final int LOCATION_BITS = 48;
-    private static final int MERGE_RATIO = 8;
-    /** Once the filter has reached its budget and is overloaded, fewer runs save more reads than they cost in writes. */
-    private static final int OVERLOADED_MERGE_RATIO = 3;
+    // The results of a lookup, besides a position.
+    public static final long NOT_FOUND = 0;
+    public static final long UNAVAILABLE = -1;
 
-    private final StorageQueue queue;
-    private final IdRunSet runSet;
-    private final IdFilter filter;
-    private final int bufferCapacity;
-    private final IdEntries[] lookupEntries = new IdEntries[PARTITION_COUNT];
-    private final IdEntries backgroundEntries = new IdEntries();
-    private final LongAdder runReadCount = new LongAdder();
-    /** Buffers that wait to become runs, oldest first. */
-    private final List<IdBuffer> frozenBuffers = new ArrayList<>();
+    // The results of a claim, besides a position. A negative one requires a cold check.
+    public static final long FRESH = 0;
+    private static final long MAY_BE_FILTERED = -1;
+    private static final long MAY_BE_UNFILTERED = -2;
 
-    private IdBuffer activeBuffer;
-    private @Nullable IdBuffer spareBuffer;
-    private boolean isFlushing;
-    private boolean isSplitting;
-    /** Whether the filter has reached its budget, and so many fresh ids pass it that disk reads dominate. */
-    private boolean isSaturated;
-
-    private @Nullable Consumer<byte[]> onCheckpointDurable;
-    private int checkpointBufferCount;
+    private static final int MANIFEST_VERSION = 2;
 
     /**
-     * Opens exactly the content of manifest (nothing if it is null), and deletes the other files in directory. This
-     * reads every run to rebuild the filter.
+     * Figures for metrics and benchmarks. The counters start at opening.
+     *
+     * @param hotCount the ids that the filter covers
+     * @param coldCount the ids on local disk that it does not cover
+     * @param readCount the reads of runs and partitions by cold checks and lookups
+     * @param damagedCount the reads that found an archived object missing or damaged
      */
-    public IdIndex(NodeRuntime runtime, String directory, byte @Nullable [] manifest, long memoryBytes) {
-        this.queue = new StorageQueue(runtime, "id-index");
-        this.runSet = new IdRunSet(runtime, queue, directory, Math.max(1, memoryBytes / 2048), backgroundEntries);
-        int defaultCapacity = Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 22);
-        this.bufferCapacity = runtime.getCluster().settings().getInt("id_buffer_entries", defaultCapacity);
-        this.activeBuffer = new IdBuffer(bufferCapacity);
+    public record Statistics(
+            int runCount,
+            long filterBytes,
+            long hotCount,
+            long coldCount,
+            int intervalCount,
+            int unarchivedFileCount,
+            long checkCount,
+            long readCount,
+            long damagedCount,
+            long writtenBytes) {}
+
+    private final NodeRuntime runtime;
+    private final IdRecords records;
+    private final IdLimits limits;
+    private final IdDirectory directory;
+    private final IdFilter filter;
+    private final IdRunJobs jobs;
+    private final IdTiers tiers;
+    private final @Nullable IdArchive archive;
+    private final SealedFiles sealedFiles;
+    private final IdPartitions partitions;
+    private final IdBuffers buffers;
+    private final ColdCheckRunner runner;
+    private final ColdChecks checks;
+    private IdView view;
+    private boolean isRebuildingFilter;
+    private long nextRebuildNanos;
+    /** The parts of the checkpoint in progress that have not completed. */
+    private int checkpointPartCount;
+
+    /**
+     * Opens exactly the content of manifest (nothing if it is null), and deletes the other files in path. It reads only
+     * the runs that the filter covers.
+     */
+    public IdIndex(
+            NodeRuntime runtime,
+            int ledger,
+            String path,
+            byte @Nullable [] manifest,
+            long memoryBytes,
+            IdRecords records) {
+        this.runtime = runtime;
+        this.records = records;
+        limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        directory = new IdDirectory(runtime, path);
         // The default budget is a limit that an idle cluster should not pay for; a configured one is a reservation.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
-        // The rest holds two buffers, the runs' block indexes and the scratch space of background jobs.
-        this.filter = new IdFilter(
-                memoryBytes - memoryBytes / 16 - 2L * bufferCapacity * IdBuffer.BYTES_PER_ENTRY, isPreallocated);
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            lookupEntries[partition] = new IdEntries();
-        }
+        filter = new IdFilter(limits.filterBytes(), isPreallocated);
+        jobs = new IdRunJobs(directory, limits);
+        tiers = new IdTiers(directory, jobs, limits, filter.getMaxBitCount());
+        Archive store = runtime.getArchive();
+        archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
+        sealedFiles = new SealedFiles(runtime, directory, archive);
+        partitions = new IdPartitions(directory, jobs, tiers, limits, sealedFiles::addFile);
+        buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
+        runner = new ColdCheckRunner(runtime, records, directory, sealedFiles, archive, limits);
+        checks = new ColdChecks(runner, records, this::claimFresh);
         try {
             if (manifest != null) {
-                runSet.openManifest(manifest);
+                decodeManifest(new ByteReader(manifest));
             }
-            runSet.deleteUnknownFiles();
-            if (isPreallocated || runSet.getEntryCount() > 0) {
-                filter.load(runSet.getRuns(), runSet.getEntryCount(), runtime.getWorkers());
-            }
+            sealedFiles.open(partitions.getSealedPosition());
+            filter.load(tiers.getFilteredRuns(), tiers.getFilteredCount(), runtime.getWorkers());
         } catch (CorruptDataException exception) {
-            runSet.close();
+            directory.close();
             throw exception;
         }
+        view = new IdView(tiers, partitions);
     }
 
-    public static int getPartition(long hash) {
+    public static int getShard(long hash) {
         return (int) (hash >>> 61);
     }
 
-    /** Loads the memory that a lookup of a fresh id needs. The caller must consume the result. */
-    public long prefetch(long hash) {
-        return filter.prefetch(hash >>> KEY_SHIFT);
-    }
-
-    /** Like {@link #prefetch} for the first count hashes, which it overwrites; more of the cache misses overlap. */
+    /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
-        if (isSaturated) {
-            prefetchFalsePositives(hashes, count);
-        }
-        long sum = 0;
-        for (int item = 0; item < count; item++) {
-            sum += activeBuffer.prefetchTail(hashes[item] >>> KEY_SHIFT);
-        }
-        return sum + filter.prefetchAll(hashes, count);
-    }
-
-    /** Returns a location of hash that satisfies isMatch; if there is none, inserts location and returns -1. */
-    public long findOrInsert(long hash, long location, LongPredicate isMatch) {
-        if (location >>> LOCATION_BITS != 0) {
-            throw new IllegalArgumentException("location=" + location + " exceeds " + LOCATION_BITS + " bits");
-        }
-        long key = hash >>> KEY_SHIFT;
-        if (!filter.add(key)) {
-            long existing = searchEntries(hash, isMatch);
-            if (existing >= 0) {
-                return existing;
-            }
-        }
-        activeBuffer.add(key, location);
-        return -1;
-    }
-
-    /** Returns a location of hash that satisfies isMatch, or -1. */
-    public long find(long hash, LongPredicate isMatch) {
-        return filter.mayContain(hash >>> KEY_SHIFT) ? searchEntries(hash, isMatch) : -1;
+        return filter.prefetchAll(hashes, count);
     }
 
     /**
-     * Makes the entries inserted so far durable, and later passes a manifest of exactly those to onDurable. One
-     * checkpoint may be in progress at a time.
+     * Claims the fields of an {@link IdKey} for position if memory proves them unused, and returns {@link #FRESH}. Otherwise
+     * it returns the position of their first use, or a negative number if the caller must call {@link #startCheck}.
+     */
+    public long claim(long hash, long space, long high, long low, long position) {
+        long result = findInMemory(hash, space, high, low, !filter.add(hash));
+        if (result == FRESH) {
+            buffers.getActive().add(hash, space, high, low, position);
+        }
+        return result;
+    }
+
+    /** Claims a key that is known to be unused. */
+    public void claimFresh(IdKey key, long position) {
+        filter.add(key.hash());
+        buffers.getActive().add(key.hash(), key.space(), key.high(), key.low(), position);
+    }
+
+    /**
+     * Starts a cold check, whose result {@link #deliverChecks} reports.
+     *
+     * @param claimResult what {@link #claim} returned, other than {@link #FRESH}
+     * @param payload the operation, which the index keeps
+     */
+    public void startCheck(IdKey key, long position, long claimResult, byte[] payload) {
+        addCheck(new ColdCheck(key, position, payload, null), claimResult);
+    }
+
+    /** Passes the position of key's first use, {@link #NOT_FOUND} or {@link #UNAVAILABLE} to onResult, now or later. */
+    public void lookUp(IdKey key, LongConsumer onResult) {
+        long result = findInMemory(key.hash(), key.space(), key.high(), key.low(), filter.mayContain(key.hash()));
+        if (result >= 0) {
+            onResult.accept(result == FRESH ? NOT_FOUND : result);
+        } else {
+            addCheck(new ColdCheck(key, 0, new byte[0], onResult), result);
+        }
+    }
+
+    /** Reports each finished cold check once, also those that a restored manifest held, and returns their number. */
+    public int deliverChecks(IdCheckListener listener) {
+        if (runner.finished.isEmpty()) {
+            return 0;
+        }
+        checks.startAdded(runtime.getNanoTime());
+        return checks.deliverResults(listener);
+    }
+
+    /**
+     * Makes the claims and the undelivered cold checks so far durable, and later passes a manifest of exactly those to
+     * onDurable. One checkpoint may be in progress at a time.
      */
     public void checkpoint(Consumer<byte[]> onDurable) {
-        if (onCheckpointDurable != null) {
+        if (checkpointPartCount > 0) {
             throw new IllegalStateException("the previous checkpoint of the id index is still in progress");
         }
-        if (activeBuffer.getEntryCount() > 0) {
-            freezeActiveBuffer();
-        }
-        if (frozenBuffers.isEmpty()) {
-            byte[] manifest = runSet.createManifest();
-            queue.execute(() -> {}, () -> onDurable.accept(manifest));
-        } else {
-            onCheckpointDurable = onDurable;
-            checkpointBufferCount = frozenBuffers.size();
-            // The completion makes the runtime call doWork, even if the caller already has in this turn.
-            queue.execute(() -> {});
-        }
+        var manifest = new ByteWriter().writeVarint(MANIFEST_VERSION);
+        checks.startAdded(runtime.getNanoTime());
+        checks.encode(manifest);
+        checkpointPartCount = 2;
+        Runnable onPartCompleted = () -> {
+            if (--checkpointPartCount == 0) {
+                onDurable.accept(manifest.toByteArray());
+            }
+        };
+        buffers.flushAll(() -> {
+            tiers.encode(manifest);
+            sealedFiles.encode(manifest, partitions.getSealedPosition());
+            partitions.encode(manifest, onPartCompleted);
+            updateView();
+            directory.syncFiles(view.files, onPartCompleted);
+        });
+        // The completion makes the runtime call doWork, even if the caller already has in this turn.
+        directory.queue.execute(() -> {});
     }
 
     /** Reports that the last manifest is durable, so that files that only older ones need may be deleted. */
     public void confirmCheckpoint() {
-        runSet.confirmManifest();
+        directory.confirmManifest();
+        sealedFiles.confirmManifest();
+    }
+
+    /** Opens the files that the last confirmed manifest needs, except those that it expects in the archive. */
+    public List<SnapshotFile> openSnapshotFiles() {
+        return Stream.concat(directory.getConfirmedNames().stream(), sealedFiles.listSnapshotNames().stream())
+                .map(directory::openSnapshotFile)
+                .toList();
     }
 
     /**
-     * Starts the background work that is due, and returns the time by which to call again. Call it after insertions
-     * and background completions.
+     * Starts the background work that is due, and returns the time by which to call it, and {@link #deliverChecks}, again.
+     * Call it after claims, lookups and background completions.
      *
-     * @throws CorruptDataException if a background task found an invalid block
+     * @throws CorruptDataException if a background task found a local file damaged
      */
     public long doWork(long nowNanos) {
-        queue.throwIfCorrupt();
-        if (frozenBuffers.isEmpty() && activeBuffer.getEntryCount() >= bufferCapacity) {
-            freezeActiveBuffer();
+        directory.queue.throwIfCorrupt();
+        updateView();
+        checks.startAdded(nowNanos);
+        long deadlineNanos = runner.doWork(nowNanos, view);
+        sealIfDue();
+        buffers.startFlushIfDue();
+        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()));
+        if (archive != null) {
+            archive.logFailures(nowNanos);
         }
-        if (!isFlushing && !frozenBuffers.isEmpty()) {
-            isFlushing = true;
-            runSet.startFlush(frozenBuffers.getFirst(), this::onFlushed);
-        }
-        long entryCount = getEntryCount();
-        boolean needsSplit = filter.needsSplit(entryCount);
-        isSaturated = !needsSplit && filter.isOverloaded(entryCount);
-        if (needsSplit && !isSplitting) {
-            splitFilter();
-        }
-        return runSet.queueSteps(nowNanos, activeBuffer.getEntryCount() >= bufferCapacity / 4);
+        deadlineNanos = Math.min(deadlineNanos, rebuildFilterIfDue(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, sealedFiles.doWork(nowNanos, records.getLocalPosition()));
+        deadlineNanos =
+                Math.min(deadlineNanos, jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
+        return runner.finished.isEmpty() ? deadlineNanos : nowNanos;
     }
 
-    /** Returns true while background work is so far behind that the caller should stop inserting. */
+    /** Returns true while local background work is so far behind that the caller should stop claiming. */
     public boolean isBacklogged() {
-        long entryCount = getEntryCount();
-        return entryCount - runSet.getEntryCount() >= 2L * bufferCapacity
-                || (filter.isOverloaded(entryCount) && filter.needsSplit(entryCount))
-                || runSet.isBacklogged();
+        return buffers.isBacklogged() || tiers.isBacklogged() || runner.getLocalCount() > limits.runningCheckCount();
     }
 
-    public long getEntryCount() {
-        long entryCount = runSet.getEntryCount() + activeBuffer.getEntryCount();
-        for (int index = 0; index < frozenBuffers.size(); index++) {
-            entryCount += frozenBuffers.get(index).getEntryCount();
-        }
-        return entryCount;
+    /** Returns how long the oldest unfinished cold check has waited; 0 if there is none. */
+    public long getCheckDelayNanos(long nowNanos) {
+        return checks.getDelayNanos(nowNanos);
     }
 
-    /**
-     * Counters for metrics and benchmarks.
-     *
-     * @param runReadCount the lookups in run files since opening, for duplicates and for the filter's false positives
-     * @param writtenBytes the size of the runs written since opening
-     */
-    public record Statistics(int runCount, long filterBytes, long runReadCount, long writtenBytes) {}
+    /** Returns how long cold checks have been waiting for the local disk. An outage of the archive does not count. */
+    public long getLocalCheckDelayNanos() {
+        return runner.getLocalDelayNanos(runtime.getNanoTime());
+    }
 
     public Statistics getStatistics() {
         return new Statistics(
-                runSet.getRuns().size(), filter.getAllocatedBytes(), runReadCount.sum(), runSet.getWrittenBytes());
+                tiers.getFilteredRuns().size() + tiers.getColdRuns().size(),
+                filter.getAllocatedBytes(),
+                getHotCount(),
+                IdRunList.countEntries(tiers.getColdRuns()),
+                partitions.getCatalog().intervals().getCount(),
+                sealedFiles.getUnarchivedCount(),
+                checks.getStartedCount(),
+                runner.getReadCount(),
+                archive == null ? 0 : archive.getDamagedCount(),
+                jobs.getWrittenBytes());
     }
 
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
-        queue.close();
-        runSet.close();
+        runner.close();
+        sealedFiles.close();
+        directory.close();
+        jobs.close();
+        partitions.close();
+        directory.queue.releaseAfterTasks(view::release);
     }
 
-    // Newest first, because most duplicates are prompt retries.
-    private long searchEntries(long hash, LongPredicate isMatch) {
-        long key = hash >>> KEY_SHIFT;
-        long location = activeBuffer.find(key, isMatch);
-        for (int index = frozenBuffers.size() - 1; location < 0 && index >= 0; index--) {
-            location = frozenBuffers.get(index).find(key, isMatch);
+    private void decodeManifest(ByteReader in) {
+        long version = in.readVarint();
+        if (version != MANIFEST_VERSION) {
+            throw new IllegalStateException(
+                    "id manifest has format version=%d, expected=%d".formatted(version, MANIFEST_VERSION));
         }
-        List<IdRun> runs = runSet.getRuns();
-        IdEntries candidates = lookupEntries[getPartition(hash)];
-        for (int index = runs.size() - 1; location < 0 && index >= 0; index--) {
-            if (index == runs.size() - 2 && !isSaturated) {
-                // Not a prompt retry, so the search will probably read most runs.
-                prefetchRuns(key, index + 1);
-            }
-            runReadCount.increment();
-            candidates.count = 0;
-            runs.get(index).readRange(key, key + 1, candidates);
-            for (int candidate = 0; location < 0 && candidate < candidates.count; candidate++) {
-                location = isMatch.test(candidates.locations[candidate]) ? candidates.locations[candidate] : -1;
-            }
-        }
-        return location;
+        checks.decode(in);
+        tiers.decode(in);
+        sealedFiles.decode(in);
+        partitions.decode(in);
     }
 
-    /** Starts the disk reads of a whole group of ids, which a disk serves far faster than one after another. */
-    private void prefetchFalsePositives(long[] hashes, int count) {
-        for (int item = 0; item < count; item++) {
-            long key = hashes[item] >>> KEY_SHIFT;
-            if (filter.mayContain(key) && activeBuffer.find(key, _ -> true) < 0) {
-                prefetchRuns(key, runSet.getRuns().size());
+    private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
+        if (passesFilter) {
+            long position = buffers.findPosition(hash, space, high, low);
+            if (position != 0 || tiers.getVersion() > 0) {
+                return position != 0 ? position : MAY_BE_FILTERED;
             }
         }
+        // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
+        // view.
+        long domain = IdKey.getDomain(space, high, low);
+        boolean isCovered =
+                view.sealedIntervals.contains(domain, high, low) || view.coldIntervals.contains(domain, high, low);
+        return isCovered || checks.hasLeader(hash, space, high, low) ? MAY_BE_UNFILTERED : FRESH;
     }
 
-    /** Starts reading key's block in the oldest runCount runs. */
-    private void prefetchRuns(long key, int runCount) {
-        for (int index = 0; index < runCount; index++) {
-            runSet.getRuns().get(index).prefetchKey(key);
+    private void addCheck(ColdCheck check, long memoryResult) {
+        check.mayBeFiltered = memoryResult == MAY_BE_FILTERED;
+        if (memoryResult > 0) {
+            check.setOriginalPosition(memoryResult);
+        }
+        checks.add(check);
+    }
+
+    private long getHotCount() {
+        return tiers.getFilteredCount() + buffers.getEntryCount();
+    }
+
+    private void updateView() {
+        if (view.version != tiers.getVersion()) {
+            directory.queue.releaseAfterTasks(view::release);
+            view = new IdView(tiers, partitions);
         }
     }
 
-    private void freezeActiveBuffer() {
-        frozenBuffers.add(activeBuffer);
-        activeBuffer = spareBuffer == null ? new IdBuffer(bufferCapacity) : spareBuffer;
-        spareBuffer = null;
-    }
-
-    private void onFlushed() {
-        isFlushing = false;
-        IdBuffer flushed = frozenBuffers.removeFirst();
-        // Clearing goes through the queue, because a queued filter split may still read the buffer.
-        queue.execute(flushed::clear, () -> spareBuffer = flushed);
-        runSet.startMergeIfDue(isSaturated ? OVERLOADED_MERGE_RATIO : MERGE_RATIO, bufferCapacity / 16);
-        Consumer<byte[]> onDurable = onCheckpointDurable;
-        if (onDurable != null && --checkpointBufferCount == 0) {
-            onCheckpointDurable = null;
-            onDurable.accept(runSet.createManifest());
-        }
-    }
-
-    private void splitFilter() {
-        isSplitting = true;
-        IdFilter.PageRange split = filter.startSplit(getEntryCount());
-        IdBuffer growingBuffer = activeBuffer;
-        IdBuffer snapshot = growingBuffer.createSnapshot();
-        List<IdSource> sources = new ArrayList<>(runSet.getRuns());
-        sources.addAll(frozenBuffers);
-        sources.add(snapshot);
-        queue.execute(() -> filter.buildSplit(split, sources, backgroundEntries), () -> {
-            // Tasks complete in order, so no buffer that was frozen after the snapshot has been flushed yet.
-            List<IdBuffer> buffers = new ArrayList<>(frozenBuffers);
-            buffers.add(activeBuffer);
-            filter.updateSplit(split, growingBuffer, snapshot);
-            for (IdBuffer later : buffers.subList(buffers.indexOf(growingBuffer) + 1, buffers.size())) {
-                filter.updateSplit(split, later, null);
+    private void sealIfDue() {
+        long latestPosition = buffers.getLatestPosition();
+        // The first call is cheap, and rarely finds a partition.
+        if (partitions.findDuePosition(latestPosition, Long.MAX_VALUE) > 0) {
+            long duePosition = partitions.findDuePosition(latestPosition, checks.findOldestPosition());
+            if (duePosition > 0 && buffers.flushThrough(duePosition)) {
+                partitions.startSeal();
             }
-            filter.finishSplit(split);
-            isSplitting = false;
+        }
+    }
+
+    private long rebuildFilterIfDue(long nowNanos) {
+        if (isRebuildingFilter || !filter.needsRebuild(getHotCount(), tiers.getRemovedCount())) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos < nextRebuildNanos) {
+            return nextRebuildNanos;
+        }
+        isRebuildingFilter = true;
+        // Small pages are quick to rebuild, and soon outgrown.
+        nextRebuildNanos = nowNanos + Math.min(IdRunJobs.STEP_INTERVAL_NANOS, getHotCount());
+        IdFilter.Rebuild rebuild = filter.new Rebuild(getHotCount(), tiers.getRemovedCount());
+        List<IdRun> runs = tiers.getFilteredRuns();
+        directory.queue.execute(() -> rebuild.addRuns(runs, jobs.scratch.entries()), () -> {
+            rebuild.finish(buffers.listBuffers().stream()
+                    .map(buffer -> buffer.selectPositions(0, Long.MAX_VALUE >>> IdSource.TAG_BITS))
+                    .toList());
+            isRebuildingFilter = false;
         });
+        return Long.MAX_VALUE;
     }
 }

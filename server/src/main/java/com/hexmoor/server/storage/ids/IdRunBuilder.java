@@ -1,134 +1,67 @@
 package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.runtime.Disk;
-import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.storage.ChecksummedBlock;
-import com.hexmoor.server.storage.StorageQueue;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the union of some sources as a new run, in short steps on the background thread. Keys are uniform, so it
- * sorts one cache-sized key range at a time instead of comparing the sources' heads.
+ * Writes the union of some sources as a run, in short steps on the background thread. Keys are uniform, so it sorts one
+ * cache-sized key range at a time instead of comparing the sources' heads.
  */
 final class IdRunBuilder {
-    private static final int STEP_ENTRY_COUNT = 100_000;
-    private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+    private static final int STEP_PAGE_COUNT = 1024;
 
-    /** Buffers that the builders of one queue share. Arrays this large would be garbage in the old generation. */
-    record Scratch(IdEntries entries, ByteWriter output) {}
+    /**
+     * Buffers that the tasks of one queue share. Arrays this large would be garbage in the old generation.
+     *
+     * @param rangePageCount the pages' worth of entries to process at once
+     */
+    record Scratch(IdEntries entries, ByteWriter output, int rangePageCount) {}
 
-    private final Disk disk;
-    private final StorageQueue queue;
-    private final String directory;
-    private final long number;
+    private final IdLayout layout;
     private final List<? extends IdSource> sources;
-    private final int blockEntryCount;
-    private final int rangeDepth;
-    private final LongStream.Builder firstKeys = LongStream.builder();
-    private final LongStream.Builder blockOffsets = LongStream.builder().add(0);
+    private final IdEntries overflow = new IdEntries();
+    private long writtenCount;
 
-    private @Nullable DiskFile file;
-    private long nextKey;
-    private long entryCount;
-    private long fileBytes;
-    private long syncedBytes;
-    private @Nullable IdRun run;
-
-    /** The sources must not be empty. Blocks grow beyond their usual size to keep their count near maxBlockCount. */
-    IdRunBuilder(
-            Disk disk,
-            StorageQueue queue,
-            String directory,
-            long number,
-            List<? extends IdSource> sources,
-            long maxBlockCount) {
-        this.disk = disk;
-        this.queue = queue;
-        this.directory = directory;
-        this.number = number;
+    /** layout must be new, and count exactly the entries of sources. */
+    IdRunBuilder(IdLayout layout, List<? extends IdSource> sources) {
+        this.layout = layout;
         this.sources = sources;
-        this.rangeDepth = IdEntries.getRangeDepth(countSourceEntries());
-        this.blockEntryCount = Math.clamp(countSourceEntries() / maxBlockCount, 512, 1 << 16);
     }
 
-    /** Returns the durable run once the last step has run. */
-    @Nullable
-    IdRun getRun() {
-        return run;
+    boolean isComplete() {
+        return layout.pageCount >= layout.homePageCount && overflow.count == 0;
     }
 
-    void writeStep(Scratch scratch) {
-        if (file == null) {
-            file = queue.createFile(IdRun.getPath(directory, number));
-        }
-        if (file == null) {
-            return;
-        }
-        long stepEndCount = entryCount + STEP_ENTRY_COUNT;
-        while (entryCount < stepEndCount && !isComplete()) {
+    void writeStep(IdFile file, Scratch scratch) {
+        long endPage = layout.pageCount + STEP_PAGE_COUNT;
+        while (layout.pageCount < endPage && !isComplete()) {
+            long fileOffset = layout.getByteCount();
             ByteWriter output = scratch.output.clear();
-            encodeNextRange(scratch.entries, output);
-            file.write(fileBytes, output.getArray(), 0, output.getLength());
-            fileBytes += output.getLength();
+            encodeRange(scratch.entries, scratch.rangePageCount, output);
+            file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
         }
-        if (isComplete()) {
-            finishRun(file);
-        } else if (fileBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
-            file.sync();
-            syncedBytes = fileBytes;
-        }
-    }
-
-    /** Closes the file of an abandoned run. */
-    void close() {
-        if (file != null) {
-            file.close();
-        }
-    }
-
-    private boolean isComplete() {
-        return nextKey == 1L << IdSource.KEY_BITS;
-    }
-
-    private long countSourceEntries() {
-        return sources.stream().mapToLong(IdSource::getEntryCount).sum();
-    }
-
-    private void encodeNextRange(IdEntries entries, ByteWriter output) {
-        long toKey = nextKey + (1L << (IdSource.KEY_BITS - rangeDepth));
-        entries.count = 0;
-        for (IdSource source : sources) {
-            source.readRange(nextKey, toKey, entries);
-        }
-        entries.sort(rangeDepth);
-        for (int index = 0; index < entries.count; index += blockEntryCount) {
-            int offset = ChecksummedBlock.begin(output);
-            IdBlockCodec.encode(entries, index, Math.min(index + blockEntryCount, entries.count), output);
-            ChecksummedBlock.seal(output, offset, fileBytes + offset);
-            firstKeys.add(entries.keys[index]);
-            blockOffsets.add(fileBytes + output.getLength());
-        }
-        entryCount += entries.count;
-        nextKey = toKey;
-    }
-
-    private void finishRun(DiskFile target) {
-        if (entryCount != countSourceEntries()) {
+        if (isComplete() && writtenCount != layout.entryCount) {
             throw new IllegalStateException(
-                    "run number=%d has entryCount=%d, expected=%d".formatted(number, entryCount, countSourceEntries()));
+                    "run %s has entryCount=%d, expected=%d".formatted(file.name, writtenCount, layout.entryCount));
         }
-        run = new IdRun(
-                directory,
-                number,
-                target,
-                entryCount,
-                firstKeys.build().toArray(),
-                blockOffsets.build().toArray());
-        run.writeFooter();
-        target.sync();
-        queue.changeDirectory(() -> disk.syncDirectory(directory));
+    }
+
+    private void encodeRange(IdEntries entries, int rangePageCount, ByteWriter output) {
+        long endPage = Math.clamp(layout.homePageCount, layout.pageCount + 1, layout.pageCount + rangePageCount);
+        long fromKey = layout.getStartKey(layout.pageCount);
+        long toKey = layout.getStartKey(endPage);
+        entries.copyFrom(overflow, 0);
+        if (fromKey < toKey) {
+            for (IdSource source : sources) {
+                source.readRange(fromKey, toKey, entries);
+            }
+            entries.sort(overflow.count, fromKey, toKey);
+        }
+        int index = 0;
+        while (layout.pageCount < endPage) {
+            index = layout.encodeNextPage(entries, index, output);
+        }
+        writtenCount += index;
+        overflow.copyFrom(entries, index);
     }
 }

@@ -1,0 +1,55 @@
+package com.hexmoor.server.engine.plan;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdRecords;
+import java.util.function.Consumer;
+
+/** Lets the id index confirm its candidates against a history. */
+public final class HistoryIdRecords implements IdRecords {
+    private final History history;
+    private final HistoryRecord record = new HistoryRecord();
+    private final RecordMatcher nodeMatcher = new RecordMatcher();
+
+    public HistoryIdRecords(History history) {
+        this.history = history;
+    }
+
+    @Override
+    public long getLocalPosition() {
+        return history.getLocalPosition();
+    }
+
+    @Override
+    public boolean isInMemory(long position) {
+        return history.isInMemory(position);
+    }
+
+    @Override
+    public boolean isSealed(long position) {
+        return position <= history.getSealedPosition();
+    }
+
+    @Override
+    public Matcher getMatcher() {
+        return (position, key, payload) -> {
+            history.read(position, record);
+            return nodeMatcher.matchRecord(record, key, payload);
+        };
+    }
+
+    @Override
+    public void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
+        history.scan(
+                queue,
+                scanner -> {
+                    var matcher = new RecordMatcher();
+                    task.accept((position, key, payload) ->
+                            matcher.matchRecord(scanner.readRecord(position), key, payload));
+                    return true;
+                },
+                _ -> onDone.run(),
+                _ -> onDone.run());
+    }
+}

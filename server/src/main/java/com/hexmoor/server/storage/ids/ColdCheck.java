@@ -1,0 +1,105 @@
+package com.hexmoor.server.storage.ids;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One background search for the operation that claimed an id, for a later operation or for a lookup. The index proposes
+ * candidates, and their records decide. One thread at a time uses it.
+ */
+final class ColdCheck {
+    private static final long[] NO_CANDIDATES = {};
+
+    enum State {
+        /** The index must be searched. */
+        SEARCH,
+        /** The search needs a file that is only in the archive. */
+        ARCHIVE_SEARCH,
+        /** The candidates' records must be compared. */
+        MATCH,
+        /** The original is known, or there is none. */
+        DONE
+    }
+
+    final IdKey key;
+    /** The operation's position; 0 for a lookup. */
+    final long position;
+
+    final byte[] payload;
+    final @Nullable LongConsumer onLookedUp;
+
+    State state = State.SEARCH;
+    /** Whether the filter left open that the runs which it covers hold the key. */
+    boolean mayBeFiltered;
+    /** Whether the search continues after a candidate, because the first was another id's. */
+    boolean isExhaustive;
+    /** Whether the last step needed something that is unavailable. */
+    boolean hasFailed;
+
+    /** Whether it has waited for the archive or a retry. Only the node thread uses it. */
+    boolean isSlow;
+
+    long[] candidates = NO_CANDIDATES;
+    IdRecords.@Nullable Original original;
+
+    /** Whether it waits for an earlier check of the same key, instead of searching. */
+    boolean isFollower;
+
+    List<ColdCheck> followers = List.of();
+    long startNanos;
+    /** When it began to wait for the local disk. */
+    long queuedNanos;
+
+    // The list of unfinished operations' checks.
+    @Nullable
+    ColdCheck older;
+
+    @Nullable
+    ColdCheck newer;
+
+    ColdCheck(IdKey key, long position, byte[] payload, @Nullable LongConsumer onLookedUp) {
+        this.key = key;
+        this.position = position;
+        this.payload = payload;
+        this.onLookedUp = onLookedUp;
+    }
+
+    boolean isIn(IdIntervals intervals) {
+        return intervals.contains(IdKey.getDomain(key.space(), key.high(), key.low()), key.high(), key.low());
+    }
+
+    void addCandidate(long candidate) {
+        candidates = Arrays.copyOf(candidates, candidates.length + 1);
+        candidates[candidates.length - 1] = candidate;
+    }
+
+    void clearCandidates() {
+        candidates = NO_CANDIDATES;
+    }
+
+    /** Skips the search. */
+    void setOriginalPosition(long originalPosition) {
+        candidates = new long[] {originalPosition};
+        state = State.MATCH;
+    }
+
+    void addFollower(ColdCheck follower) {
+        if (followers.isEmpty()) {
+            followers = new ArrayList<>();
+        }
+        followers.add(follower);
+        follower.isFollower = true;
+    }
+
+    void matchCandidates(IdRecords.Matcher matcher) {
+        original = null;
+        for (int index = 0; index < candidates.length && original == null; index++) {
+            original = matcher.matchRecord(candidates[index], key, payload);
+        }
+        state = original != null || isExhaustive ? State.DONE : State.SEARCH;
+        isExhaustive = true;
+    }
+}

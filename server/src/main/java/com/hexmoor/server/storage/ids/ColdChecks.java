@@ -1,0 +1,201 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.Padded;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished cold checks. Of the operations with one key, only the first searches; the others follow it, so an id
+ * that proves fresh is claimed by its first use.
+ */
+final class ColdChecks {
+    /** The part that a worker uses. */
+    private static final class Shard extends Padded {
+        final Map<IdKey, ColdCheck> leaders = new HashMap<>();
+        final List<ColdCheck> added = new ArrayList<>();
+        /** A one-word Bloom filter of the leaders, which are usually few. */
+        long leaderBits;
+
+        boolean hasLeader(long hash, long space, long high, long low) {
+            return (leaderBits >>> hash & 1) != 0 && leaders.containsKey(new IdKey(hash, space, high, low));
+        }
+    }
+
+    private final ColdCheckRunner runner;
+    private final IdRecords records;
+    private final ObjLongConsumer<IdKey> claimId;
+    private final Shard[] shards = new Shard[IdIndex.SHARD_COUNT];
+    private @Nullable ColdCheck oldest;
+    private @Nullable ColdCheck newest;
+    private long startedCount;
+
+    ColdChecks(ColdCheckRunner runner, IdRecords records, ObjLongConsumer<IdKey> claimId) {
+        this.runner = runner;
+        this.records = records;
+        this.claimId = claimId;
+        Arrays.setAll(shards, _ -> new Shard());
+    }
+
+    void decode(ByteReader in) {
+        while (in.readBoolean()) {
+            var key = new IdKey(in.readLong(), in.readSignedVarint(), in.readLong(), in.readLong());
+            var check = new ColdCheck(key, in.readVarint(), in.readSizedBytes(), null);
+            check.mayBeFiltered = true;
+            add(check);
+        }
+    }
+
+    /** {@link #startAdded} must have run since the last addition. */
+    void encode(ByteWriter out) {
+        for (ColdCheck check = oldest; check != null; check = check.newer) {
+            IdKey key = check.key;
+            out.writeBoolean(true).writeLong(key.hash()).writeSignedVarint(key.space());
+            out.writeLong(key.high()).writeLong(key.low());
+            out.writeVarint(check.position).writeSizedBytes(check.payload);
+        }
+        out.writeBoolean(false);
+    }
+
+    /** Returns whether an operation's search for this key is unfinished. Workers may call it for distinct shards. */
+    boolean hasLeader(long hash, long space, long high, long low) {
+        return shards[IdIndex.getShard(hash)].hasLeader(hash, space, high, low);
+    }
+
+    /** Workers may call it for distinct shards. Operations with one key must be added in their order. */
+    void add(ColdCheck check) {
+        Shard shard = shards[IdIndex.getShard(check.key.hash())];
+        boolean mayLead = check.onLookedUp == null && check.state == ColdCheck.State.SEARCH;
+        ColdCheck leader = mayLead ? shard.leaders.putIfAbsent(check.key, check) : shard.leaders.get(check.key);
+        if (leader != null && leader.isSlow && check.onLookedUp != null) {
+            // Clients repeat their lookups, which would accumulate during an outage.
+            check.hasFailed = true;
+        } else if (leader != null) {
+            leader.addFollower(check);
+        }
+        shard.leaderBits |= 1L << check.key.hash();
+        shard.added.add(check);
+    }
+
+    /** Takes over the checks that workers have added. */
+    void startAdded(long nowNanos) {
+        for (Shard shard : shards) {
+            for (int index = 0; index < shard.added.size(); index++) {
+                ColdCheck check = shard.added.get(index);
+                check.startNanos = nowNanos;
+                if (check.onLookedUp == null) {
+                    startedCount++;
+                    link(check);
+                }
+                if (!check.isFollower) {
+                    runner.add(check);
+                }
+            }
+            shard.added.clear();
+        }
+    }
+
+    /** Reports the finished checks, and returns the number of operations among them. */
+    int deliverResults(IdCheckListener listener) {
+        int deliveredCount = 0;
+        for (ColdCheck check = runner.finished.poll(); check != null; check = runner.finished.poll()) {
+            if (check.onLookedUp != null) {
+                long position = check.original == null ? IdIndex.NOT_FOUND : check.original.position();
+                check.onLookedUp.accept(check.hasFailed ? IdIndex.UNAVAILABLE : position);
+            } else if (refreshOutcome(check)) {
+                deliverResult(check, listener);
+                deliveredCount++;
+            }
+        }
+        return deliveredCount;
+    }
+
+    long getStartedCount() {
+        return startedCount;
+    }
+
+    /** Returns the lowest position among the operations that have waited longest, or Long.MAX_VALUE. */
+    long findOldestPosition() {
+        long position = Long.MAX_VALUE;
+        long startNanos = oldest == null ? 0 : oldest.startNanos;
+        for (ColdCheck check = oldest; check != null && check.startNanos == startNanos; check = check.newer) {
+            position = Math.min(position, check.position);
+        }
+        return position;
+    }
+
+    long getDelayNanos(long nowNanos) {
+        return oldest == null ? 0 : nowNanos - oldest.startNanos;
+    }
+
+    /** The original may have been decided since its record was read. Returns false if check must read it again. */
+    private boolean refreshOutcome(ColdCheck check) {
+        IdRecords.Original original = check.original;
+        if (original == null || original.outcome() != Outcome.UNDECIDED) {
+            return true;
+        }
+        check.setOriginalPosition(original.position());
+        if (records.isSealed(original.position())) {
+            runner.add(check);
+            return false;
+        }
+        check.matchCandidates(records.getMatcher());
+        return true;
+    }
+
+    private void deliverResult(ColdCheck check, IdCheckListener listener) {
+        unlink(check);
+        Shard shard = shards[IdIndex.getShard(check.key.hash())];
+        shard.leaders.remove(check.key, check);
+        shard.leaderBits = shard.leaders.isEmpty() ? 0 : shard.leaderBits;
+        IdRecords.Original original = check.original;
+        if (original == null) {
+            claimId.accept(check.key, check.position);
+            listener.onFresh(check.position);
+        } else {
+            listener.onRepeat(
+                    check.position,
+                    original.position(),
+                    original.timeMillis(),
+                    original.outcome(),
+                    original.hasSameContent());
+        }
+        for (ColdCheck follower : check.followers) {
+            follower.setOriginalPosition(original == null ? check.position : original.position());
+            runner.add(follower);
+        }
+    }
+
+    private void link(ColdCheck check) {
+        check.older = newest;
+        if (newest == null) {
+            oldest = check;
+        } else {
+            newest.newer = check;
+        }
+        newest = check;
+    }
+
+    private void unlink(ColdCheck check) {
+        if (check.older == null) {
+            oldest = check.newer;
+        } else {
+            check.older.newer = check.newer;
+        }
+        if (check.newer == null) {
+            newest = check.older;
+        } else {
+            check.newer.older = check.older;
+        }
+        // A finished check in the old generation would keep all later ones alive.
+        check.older = null;
+        check.newer = null;
+    }
+}

@@ -1,0 +1,202 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the candidates for a batch of cold checks, on one background thread. */
+final class ColdSearch {
+    /** The reads of runs and partitions in the last batch. */
+    int readCount;
+    /** The last batch's reads of each sealed file. */
+    final Map<SealedName, Integer> sealedReadCounts = new TreeMap<>();
+
+    private final IdDirectory directory;
+    private final SealedFiles sealedFiles;
+    private final SummaryCache summaries;
+    private final @Nullable IdArchive archive;
+    private final IdEntries entries = new IdEntries();
+    private boolean prefetches;
+    /** Old ids are retried in groups, so this run is searched first. */
+    private @Nullable IdRun lastMatchedRun;
+
+    /** Without archive, a check that needs it ends in {@link ColdCheck.State#ARCHIVE_SEARCH}. */
+    ColdSearch(IdDirectory directory, SealedFiles sealedFiles, SummaryCache summaries, @Nullable IdArchive archive) {
+        this.directory = directory;
+        this.sealedFiles = sealedFiles;
+        this.summaries = summaries;
+        this.archive = archive;
+    }
+
+    /** If isDiskSlow, it starts a file's reads together, which costs a second system call for each. */
+    void findCandidates(IdView view, List<ColdCheck> checks, boolean isDiskSlow) {
+        readCount = 0;
+        sealedReadCounts.clear();
+        prefetches = isDiskSlow;
+        for (ColdCheck check : checks) {
+            check.clearCandidates();
+            check.state = ColdCheck.State.SEARCH;
+        }
+        searchRuns(view.filteredRuns, select(checks, check -> check.mayBeFiltered));
+        searchRuns(view.coldRuns, select(checks, check -> check.isIn(view.coldIntervals)));
+        List<ColdCheck> sealed = select(checks, check -> check.isIn(view.sealedIntervals));
+        for (IdFile file : view.openSummaries) {
+            if (!sealed.isEmpty()) {
+                IdSummary summary = summaries.get(file.name);
+                searchSummary(summary == null ? decodeSummary(file.name, file.readAll()) : summary, sealed);
+                sealed = select(sealed, _ -> true);
+            }
+        }
+        for (ColdCheck check : checks) {
+            if (check.state == ColdCheck.State.SEARCH || isSatisfied(check)) {
+                check.state = check.candidates.length == 0 ? ColdCheck.State.DONE : ColdCheck.State.MATCH;
+            }
+        }
+    }
+
+    private static boolean isSatisfied(ColdCheck check) {
+        return check.candidates.length > 0 && !check.isExhaustive;
+    }
+
+    private static List<ColdCheck> select(List<ColdCheck> checks, Predicate<ColdCheck> isSelected) {
+        List<ColdCheck> selected = new ArrayList<>();
+        for (ColdCheck check : checks) {
+            if (!isSatisfied(check) && isSelected.test(check)) {
+                selected.add(check);
+            }
+        }
+        return selected;
+    }
+
+    private void searchRuns(List<IdRun> runs, List<ColdCheck> checks) {
+        int firstIndex = lastMatchedRun == null || checks.isEmpty() ? 0 : Math.max(0, runs.indexOf(lastMatchedRun));
+        for (int index = 0; index < runs.size() && !checks.isEmpty(); index++) {
+            IdRun run = runs.get((firstIndex + index) % runs.size());
+            searchFile(run.file(), run.layout(), checks);
+            if (checks.removeIf(ColdSearch::isSatisfied)) {
+                lastMatchedRun = run;
+            }
+        }
+    }
+
+    private void searchSummary(IdSummary summary, List<ColdCheck> checks) {
+        for (IdSummary.Child child : summary.children().reversed()) {
+            List<ColdCheck> covered = select(checks, check -> check.isIn(child.intervals()));
+            if (covered.isEmpty()) {
+                continue;
+            }
+            IdLayout layout = child.layout();
+            boolean isSearched;
+            if (layout == null) {
+                IdSummary loaded = loadSummary(child.name());
+                isSearched = loaded != null;
+                if (loaded != null) {
+                    searchSummary(loaded, covered);
+                }
+            } else {
+                isSearched = searchPartition(child.name(), layout, covered);
+            }
+            if (!isSearched) {
+                covered.forEach(check -> check.state = ColdCheck.State.ARCHIVE_SEARCH);
+            }
+        }
+    }
+
+    /** Returns false if the partition is unavailable. */
+    private boolean searchPartition(SealedName name, IdLayout layout, List<ColdCheck> checks) {
+        sealedReadCounts.merge(name, checks.size(), Integer::sum);
+        IdFile file = openLocalCopy(name);
+        if (file != null) {
+            try {
+                searchFile(file, layout, checks);
+                return true;
+            } finally {
+                file.release();
+            }
+        }
+        if (archive == null) {
+            return false;
+        }
+        try {
+            searchPages(archive.openObject(name), name.text(), layout, checks);
+            return true;
+        } catch (ArchiveException | CorruptDataException exception) {
+            archive.reportFailure(exception);
+            return false;
+        }
+    }
+
+    /** Returns null if the summary is unavailable. */
+    private @Nullable IdSummary loadSummary(SealedName name) {
+        IdSummary cached = summaries.get(name.text());
+        if (cached != null) {
+            return cached;
+        }
+        sealedReadCounts.merge(name, 1, Integer::sum);
+        IdFile file = openLocalCopy(name);
+        if (file != null) {
+            try {
+                return decodeSealedSummary(name, file.readAll());
+            } finally {
+                file.release();
+            }
+        }
+        if (archive == null) {
+            return null;
+        }
+        try {
+            return decodeSealedSummary(name, archive.readAll(name));
+        } catch (ArchiveException | CorruptDataException exception) {
+            archive.reportFailure(exception);
+            return null;
+        }
+    }
+
+    private @Nullable IdFile openLocalCopy(SealedName name) {
+        IdFile file = directory.openIfPresent(name.text());
+        if (file == null && !sealedFiles.isArchived(name)) {
+            throw new CorruptDataException("file " + name.text() + " is missing, and is not archived");
+        }
+        return file;
+    }
+
+    private IdSummary decodeSealedSummary(SealedName name, byte[] bytes) {
+        if (!name.matchesContent(
+                (offset, target, length) -> System.arraycopy(bytes, (int) offset, target, 0, length), bytes.length)) {
+            throw new CorruptDataException("file " + name.text() + " does not match its hash");
+        }
+        return decodeSummary(name.text(), bytes);
+    }
+
+    private IdSummary decodeSummary(String name, byte[] bytes) {
+        IdSummary summary = IdSummary.decode(bytes, name);
+        summaries.put(name, summary);
+        return summary;
+    }
+
+    private void searchFile(IdFile file, IdLayout layout, List<ColdCheck> checks) {
+        if (prefetches && checks.size() > 1) {
+            for (ColdCheck check : checks) {
+                long page = (check.key.hash() >>> IdSource.KEY_SHIFT) / layout.pageKeySpan;
+                file.handle.prefetch(page * IdLayout.PAGE_BYTES, 2 * IdLayout.PAGE_BYTES);
+            }
+        }
+        searchPages(file, file.name, layout, checks);
+    }
+
+    private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
+        for (ColdCheck check : checks) {
+            long key = check.key.hash() >>> IdSource.KEY_SHIFT;
+            entries.count = 0;
+            readCount += layout.readRange(reader, name, key, key + 1, entries);
+            for (int index = 0; index < entries.count; index++) {
+                check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
+            }
+        }
+    }
+}

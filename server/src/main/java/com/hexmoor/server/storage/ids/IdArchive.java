@@ -1,0 +1,162 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One ledger's sealed id files in the archive. Methods block unless stated, and any thread may call them. */
+final class IdArchive {
+    /** Each replica leaves the upload to the one before it for this many rounds, so that a file is sent once. */
+    private static final int UPLOAD_DELAY_ROUNDS = 3;
+
+    private static final long LOG_INTERVAL_NANOS = 10_000_000_000L;
+
+    private final NodeRuntime runtime;
+    private final Archive archive;
+    private final ArchiveReceipts receipts;
+    private final IdDirectory directory;
+    private final String keyPrefix;
+    private final int replicaRank;
+    private final AtomicLong damagedCount = new AtomicLong();
+    private final AtomicReference<@Nullable RuntimeException> unloggedFailure = new AtomicReference<>();
+    private long nextLogNanos;
+
+    IdArchive(NodeRuntime runtime, Archive archive, int ledger, IdDirectory directory) {
+        this.runtime = runtime;
+        this.archive = archive;
+        this.directory = directory;
+        receipts = new ArchiveReceipts(archive, runtime.getSelf().id());
+        keyPrefix = "ledgers/" + runtime.getCluster().ledgers().get(ledger) + "/ids/";
+        replicaRank = runtime.getCluster().findReplicas(ledger).indexOf(runtime.getSelf());
+    }
+
+    IdLayout.PageReader openObject(SealedName name) {
+        return (offset, target, length) -> archive.read(getKey(name), offset, target, 0, length);
+    }
+
+    byte[] readAll(SealedName name) {
+        return archive.readAll(getKey(name));
+    }
+
+    /** Returns whether the archive now holds a verified copy, on which, for a partition, two replicas agree. */
+    boolean confirmUpload(SealedName name, int waitedRoundCount) {
+        boolean mayUpload = waitedRoundCount >= replicaRank * UPLOAD_DELAY_ROUNDS;
+        return tryWithFile(directory.openFile(name.text()), file -> {
+            if (!name.isPartition()) {
+                return verifyObject(name, file);
+            }
+            ArchiveReceipts.State state = receipts.advance(getKey(name), file.handle, () -> {
+                if (mayUpload) {
+                    checkFile(name, file);
+                }
+                return mayUpload;
+            });
+            if (state == ArchiveReceipts.State.CONFLICT) {
+                checkFile(name, file);
+            }
+            return state == ArchiveReceipts.State.CONFIRMED;
+        });
+    }
+
+    /** Deletes an archived file if the archive still holds it, and returns whether it did. */
+    boolean deleteLocalCopy(SealedName name) {
+        IdFile local = directory.openIfPresent(name.text());
+        if (local != null && !tryWithFile(local, file -> verifyObject(name, file))) {
+            return false;
+        }
+        directory.deleteFile(name.text());
+        return true;
+    }
+
+    /** Returns whether it has copied an archived file to the local disk. */
+    boolean download(SealedName name) {
+        String temporaryName = name.text() + ".tmp";
+        boolean isValid = tryWithFile(directory.createFile(temporaryName), file -> {
+            long size = archive.getSize(getKey(name));
+            if (size == Archive.ABSENT || size > directory.getSpareBytes()) {
+                return false;
+            }
+            IdLayout.PageReader copier = (offset, target, length) -> {
+                archive.read(getKey(name), offset, target, 0, length);
+                file.handle.write(offset, target, 0, length);
+            };
+            boolean matches = name.matchesContent(copier, size);
+            file.handle.sync();
+            return matches;
+        });
+        if (isValid) {
+            directory.renameFile(temporaryName, name.text());
+        } else {
+            directory.deleteFile(temporaryName);
+        }
+        return isValid;
+    }
+
+    /** Counts and logs a failed call, or a damaged object. It does not block. */
+    void reportFailure(RuntimeException failure) {
+        if (!(failure instanceof ArchiveException exception) || exception.getKind() == ArchiveException.Kind.MISSING) {
+            damagedCount.incrementAndGet();
+        }
+        unloggedFailure.set(failure);
+    }
+
+    /** Returns the number of reads that found an object missing or damaged. It does not block. */
+    long getDamagedCount() {
+        return damagedCount.get();
+    }
+
+    /** Runs on the node thread. */
+    void logFailures(long nowNanos) {
+        RuntimeException failure = unloggedFailure.get();
+        if (failure != null && nowNanos >= nextLogNanos) {
+            nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+            unloggedFailure.set(null);
+            runtime.log(System.Logger.Level.WARNING, "id_archive_failed", "prefix", keyPrefix, "error", failure);
+        }
+    }
+
+    /** A directory for each 2^32 positions keeps listings short. */
+    private String getKey(SealedName name) {
+        return "%s%08x/%s".formatted(keyPrefix, name.getLastPosition() >>> Integer.SIZE, name.text());
+    }
+
+    private static void checkFile(SealedName name, IdFile file) {
+        if (!name.matchesContent(file, file.handle.getSize())) {
+            throw new CorruptDataException("file " + name.text() + " does not match its hash");
+        }
+    }
+
+    /** Returns whether the object is intact, after replacing it by file if it is not. */
+    private boolean verifyObject(SealedName name, IdFile file) {
+        if (isObjectIntact(name)) {
+            return true;
+        }
+        checkFile(name, file);
+        archive.replace(getKey(name), ArchiveContent.of(file.handle));
+        return isObjectIntact(name);
+    }
+
+    private boolean isObjectIntact(SealedName name) {
+        long size = archive.getSize(getKey(name));
+        return size != Archive.ABSENT && name.matchesContent(openObject(name), size);
+    }
+
+    /** Releases file after action, whose result is false if the archive fails. */
+    private boolean tryWithFile(IdFile file, Predicate<IdFile> action) {
+        try {
+            return action.test(file);
+        } catch (ArchiveException exception) {
+            reportFailure(exception);
+            return false;
+        } finally {
+            file.release();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.storage.StorageQueue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The buffer that takes new claims, and the frozen ones that wait to become runs. */
+final class IdBuffers {
+    private final StorageQueue queue;
+    private final IdPartitions partitions;
+    private final int capacity;
+    /** Oldest first. */
+    private final List<IdBuffer> frozen = new ArrayList<>();
+
+    private IdBuffer active;
+    private @Nullable IdBuffer spare;
+    private boolean isFlushing;
+    private long frozenPosition;
+    private @Nullable Runnable onAwaitedFlushed;
+    private int awaitedCount;
+
+    IdBuffers(StorageQueue queue, IdPartitions partitions, int capacity) {
+        this.queue = queue;
+        this.partitions = partitions;
+        this.capacity = capacity;
+        active = new IdBuffer(capacity);
+    }
+
+    IdBuffer getActive() {
+        return active;
+    }
+
+    List<IdBuffer> listBuffers() {
+        List<IdBuffer> buffers = new ArrayList<>(frozen);
+        buffers.add(active);
+        return buffers;
+    }
+
+    /** Returns the position that claimed the id, or 0. Workers may call it for distinct shards. */
+    long findPosition(long hash, long space, long high, long low) {
+        long position = active.findPosition(hash, space, high, low);
+        for (int index = frozen.size() - 1; position == 0 && index >= 0; index--) {
+            position = frozen.get(index).findPosition(hash, space, high, low);
+        }
+        return position;
+    }
+
+    long getEntryCount() {
+        long entryCount = active.getEntryCount();
+        for (int index = 0; index < frozen.size(); index++) {
+            entryCount += frozen.get(index).getEntryCount();
+        }
+        return entryCount;
+    }
+
+    /** Returns about the highest position that has claimed an id since opening. */
+    long getLatestPosition() {
+        return Math.max(frozenPosition, active.getLatestPosition());
+    }
+
+    boolean isFlushUrgent() {
+        return active.getEntryCount() >= capacity / 4;
+    }
+
+    boolean isBacklogged() {
+        return getEntryCount() >= 3L * capacity;
+    }
+
+    /** Runs onFlushed when exactly the claims so far are in runs. One call may wait at a time. */
+    void flushAll(Runnable onFlushed) {
+        if (active.getEntryCount() > 0) {
+            freezeActive();
+        }
+        awaitedCount = frozen.size();
+        if (awaitedCount == 0) {
+            onFlushed.run();
+        } else {
+            onAwaitedFlushed = onFlushed;
+        }
+    }
+
+    /** Has the claims through position flushed, and returns whether they are, and no flush is in progress. */
+    boolean flushThrough(long position) {
+        if (frozen.isEmpty() && active.getFirstPosition() <= position) {
+            freezeActive();
+        }
+        return !isFlushing && listBuffers().stream().allMatch(buffer -> buffer.getFirstPosition() > position);
+    }
+
+    void startFlushIfDue() {
+        if (frozen.isEmpty() && active.getEntryCount() >= capacity) {
+            freezeActive();
+        }
+        if (!isFlushing && !frozen.isEmpty()) {
+            isFlushing = true;
+            partitions.startFlush(frozen.getFirst(), this::onFlushed);
+        }
+    }
+
+    private void freezeActive() {
+        frozenPosition = getLatestPosition();
+        frozen.add(active);
+        active = spare == null ? new IdBuffer(capacity) : spare;
+        spare = null;
+    }
+
+    private void onFlushed() {
+        // A queued filter rebuild may still need the buffer, so it is removed only after the tasks so far.
+        queue.execute(() -> {}, () -> {
+            isFlushing = false;
+            spare = frozen.removeFirst();
+            spare.clear();
+            Runnable onFlushed = onAwaitedFlushed;
+            if (onFlushed != null && --awaitedCount == 0) {
+                onAwaitedFlushed = null;
+                onFlushed.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,39 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An open file of the id index that several threads share. It closes when its last reference is released. */
+final class IdFile implements IdLayout.PageReader {
+    final String name;
+    final DiskFile handle;
+
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    IdFile(String name, DiskFile handle) {
+        this.name = name;
+        this.handle = handle;
+    }
+
+    @Override
+    public void read(long offset, byte[] target, int length) {
+        ChecksummedBlock.readFully(handle, name, offset, target, length);
+    }
+
+    byte[] readAll() {
+        byte[] bytes = new byte[Math.toIntExact(handle.getSize())];
+        read(0, bytes, bytes.length);
+        return bytes;
+    }
+
+    void retain() {
+        referenceCount.incrementAndGet();
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            handle.close();
+        }
+    }
+}

@@ -1,0 +1,302 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves claims from buffers into partitions, and seals those. A partition holds the claims of a fixed range of positions.
+ * Sealing leaves its ordered ids to the catalog, and passes the others to the hot runs.
+ */
+final class IdPartitions {
+    /** Stands for all partitions whose sealing has started. A claim is this late only if its cold check was stalled. */
+    private static final long LATE = -1;
+
+    private final IdDirectory directory;
+    private final IdRunJobs jobs;
+    private final IdTiers tiers;
+    private final int intervalLimit;
+    private final Consumer<SealedName> onFileSealed;
+    /** By partition number. After opening, only tasks of the directory's queue use it. */
+    private final TreeMap<Long, PartitionHistogram> histograms = new TreeMap<>();
+
+    private long partitionPositions;
+    private long sealedPosition;
+    private IdCatalog catalog = IdCatalog.EMPTY;
+    /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
+    private volatile IdIntervals localIntervals = IdIntervals.EMPTY;
+
+    private @Nullable Seal seal;
+
+    IdPartitions(
+            IdDirectory directory, IdRunJobs jobs, IdTiers tiers, IdLimits limits, Consumer<SealedName> onFileSealed) {
+        this.directory = directory;
+        this.jobs = jobs;
+        this.tiers = tiers;
+        this.onFileSealed = onFileSealed;
+        intervalLimit = limits.intervalCount();
+        partitionPositions = limits.partitionPositions();
+    }
+
+    void decode(ByteReader in) {
+        partitionPositions = in.readVarint();
+        sealedPosition = in.readVarint();
+        catalog = IdCatalog.decode(in, directory);
+        localIntervals = IdIntervals.decode(in);
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit));
+        }
+    }
+
+    /** Appends the current state to out in the background. No flush may be in progress. */
+    void encode(ByteWriter out, Runnable onEncoded) {
+        out.writeVarint(partitionPositions).writeVarint(sealedPosition);
+        IdCatalog current = catalog;
+        directory.queue.execute(
+                () -> {
+                    current.encode(out);
+                    localIntervals.encode(out);
+                    out.writeVarint(histograms.size());
+                    histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+                },
+                onEncoded);
+    }
+
+    IdCatalog getCatalog() {
+        return catalog;
+    }
+
+    IdIntervals getLocalIntervals() {
+        return localIntervals;
+    }
+
+    long getSealedPosition() {
+        return sealedPosition;
+    }
+
+    /** Returns the number of the partition that holds position. */
+    long getNumber(long position) {
+        return (position - 1) / partitionPositions;
+    }
+
+    /**
+     * Returns the last position of the partition that is due for sealing, or 0. A partition stays open for a quarter of
+     * the next, so that ids which were in flight at its end need no cold check. It waits longer for its own cold checks,
+     * without which it might differ from the other replicas' copies.
+     */
+    long findDuePosition(long latestPosition, long oldestCheckPosition) {
+        if (seal != null || tiers.getFirstOpenNumber() == Long.MAX_VALUE) {
+            return 0;
+        }
+        long lastPosition = (tiers.getFirstOpenNumber() + 1) * partitionPositions;
+        long delay = oldestCheckPosition <= lastPosition ? 2 * partitionPositions : partitionPositions / 4;
+        return latestPosition > lastPosition + delay ? lastPosition : 0;
+    }
+
+    /** Seals the partition that is due, once it is not being merged. Its claims must be flushed, and no flush running. */
+    void startSeal() {
+        IdRunList partition = tiers.getOpenPartition(tiers.getFirstOpenNumber());
+        if (partition.mergingRuns.isEmpty()) {
+            partition.mergingRuns.addAll(partition.runs);
+            var started = new Seal(tiers.getFirstOpenNumber(), List.copyOf(partition.runs));
+            seal = started;
+            directory.queue.execute(started::classifyIds, started::writeUnorderedRun);
+        }
+    }
+
+    /** Writes buffer, which must not be empty, as one run for each partition. One flush may be in progress at a time. */
+    void startFlush(IdBuffer buffer, Runnable onFlushed) {
+        var flush = new Flush(buffer, seal == null ? sealedPosition : seal.lastPosition, onFlushed);
+        directory.queue.execute(flush::countClaims, flush::writeRuns);
+    }
+
+    void close() {
+        Seal abandoned = seal;
+        if (abandoned != null) {
+            directory.queue.releaseAfterTasks(() -> abandoned.createdFiles.forEach(IdFile::release));
+        }
+    }
+
+    private void extendLocalIntervals(List<IdInterval> parts) {
+        IdIntervals extended = localIntervals.addAll(parts, intervalLimit);
+        localIntervals = extended;
+    }
+
+    /** A buffer's claims in one partition. */
+    private static final class Part {
+        final PartitionHistogram histogram;
+        final long firstPosition;
+        final long lastPosition;
+        long entryCount;
+
+        Part(PartitionHistogram histogram, long firstPosition, long lastPosition) {
+            this.histogram = histogram;
+            this.firstPosition = firstPosition;
+            this.lastPosition = lastPosition;
+        }
+    }
+
+    private final class Flush implements IdBuffer.ClaimVisitor {
+        private final IdBuffer buffer;
+        private final long latePosition;
+        private final Runnable onFlushed;
+        private final TreeMap<Long, Part> parts = new TreeMap<>();
+        private @Nullable Part lastPart;
+
+        Flush(IdBuffer buffer, long latePosition, Runnable onFlushed) {
+            this.buffer = buffer;
+            this.latePosition = latePosition;
+            this.onFlushed = onFlushed;
+        }
+
+        void countClaims() {
+            buffer.visitClaims(this);
+            Part late = parts.get(LATE);
+            if (late != null) {
+                extendLocalIntervals(late.histogram.listIntervals());
+            }
+        }
+
+        @Override
+        public void visitClaim(long domain, long high, long low, long position) {
+            Part part = lastPart;
+            if (part == null || position < part.firstPosition || position > part.lastPosition) {
+                part = parts.computeIfAbsent(position <= latePosition ? LATE : getNumber(position), this::createPart);
+                lastPart = part;
+            }
+            part.entryCount++;
+            part.histogram.addId(domain, high, low, position);
+        }
+
+        void writeRuns() {
+            parts.forEach((number, part) -> jobs.startFlush(
+                    new IdLayout(part.entryCount, part.firstPosition, part.lastPosition, number != LATE),
+                    buffer.selectPositions(part.firstPosition, part.lastPosition),
+                    run -> onWritten(number, run)));
+        }
+
+        private Part createPart(long number) {
+            if (number == LATE) {
+                return new Part(new PartitionHistogram(intervalLimit, null), 1, latePosition);
+            }
+            Map.Entry<Long, PartitionHistogram> previous = histograms.lowerEntry(number);
+            PartitionHistogram histogram = histograms.computeIfAbsent(
+                    number, _ -> new PartitionHistogram(intervalLimit, previous == null ? null : previous.getValue()));
+            return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
+        }
+
+        private void onWritten(long number, IdRun run) {
+            if (number == LATE) {
+                tiers.addHotRun(run);
+            } else {
+                tiers.addOpenRun(number, run);
+            }
+            parts.remove(number);
+            if (parts.isEmpty()) {
+                onFlushed.run();
+            }
+        }
+    }
+
+    /** The steps of sealing one partition, in order. Nothing changes for lookups or manifests until the last. */
+    private final class Seal {
+        final long lastPosition;
+        final List<IdFile> createdFiles = new ArrayList<>();
+
+        private final long number;
+        private final List<IdRun> runs;
+        private final String summaryName = directory.createName("open");
+        private IdCatalog newCatalog = catalog;
+        private IdIntervals orderedIntervals = IdIntervals.EMPTY;
+        private BitSet unorderedTags = new BitSet();
+        private long unorderedCount;
+
+        Seal(long number, List<IdRun> runs) {
+            this.number = number;
+            this.runs = runs;
+            lastPosition = (number + 1) * partitionPositions;
+        }
+
+        void classifyIds() {
+            var classification = histograms.firstEntry().getValue().classifyIds(newCatalog.intervals());
+            orderedIntervals = IdIntervals.cover(classification.ordered(), intervalLimit);
+            unorderedTags = classification.unorderedTags();
+            unorderedCount = PartitionHistogram.countIds(classification.unordered());
+            extendLocalIntervals(classification.unordered());
+        }
+
+        void writeUnorderedRun() {
+            if (orderedIntervals.getCount() == 0) {
+                finish(runs);
+            } else if (unorderedCount == 0) {
+                writePartition(List.of());
+            } else {
+                jobs.startMerge(
+                        createLayout(unorderedCount),
+                        List.<IdSource>of(this::readUnordered),
+                        run -> writePartition(List.of(run)));
+            }
+        }
+
+        private void readUnordered(long fromKey, long toKey, IdEntries into) {
+            for (IdRun run : runs) {
+                // The range is sized for the retained entries, which may be a tiny share.
+                long stepSpan = Math.min(toKey - fromKey, run.layout().getStartKey(jobs.scratch.rangePageCount()));
+                for (long key = fromKey; key < toKey; key += stepSpan) {
+                    int startIndex = into.count;
+                    run.readRange(key, Math.min(toKey, key + stepSpan), into);
+                    into.retainValues(startIndex, value -> unorderedTags.get((int) value & IdSource.TAG_MASK));
+                }
+            }
+        }
+
+        /** The file holds the unordered ids too, so that it is equal on replicas that classify a domain differently. */
+        private void writePartition(List<IdRun> unorderedRuns) {
+            jobs.startMerge(
+                    createLayout(IdRunList.countEntries(runs)),
+                    runs,
+                    run -> directory.queue.execute(() -> addToCatalog(run), () -> {
+                        directory.removeLiveFile(run.file());
+                        finish(unorderedRuns);
+                    }));
+        }
+
+        private void addToCatalog(IdRun run) {
+            var name = SealedName.create(run.layout().firstPosition, lastPosition, run.file(), SealedName.PARTITION);
+            directory.renameFile(run.file().name, name.text());
+            createdFiles.add(directory.openFile(name.text()));
+            var child = new IdSummary.Child(name, orderedIntervals, run.layout());
+            newCatalog = newCatalog.addPartition(child, intervalLimit, directory, summaryName, createdFiles);
+        }
+
+        private void finish(List<IdRun> unorderedRuns) {
+            for (IdFile file : createdFiles) {
+                if (SealedName.isValid(file.name)) {
+                    directory.startSync(file);
+                    file.release();
+                    onFileSealed.accept(new SealedName(file.name));
+                } else {
+                    directory.addLiveFile(file);
+                }
+            }
+            catalog.openSummaries().stream()
+                    .filter(file -> !newCatalog.openSummaries().contains(file))
+                    .forEach(directory::removeLiveFile);
+            catalog = newCatalog;
+            tiers.closePartition(number, unorderedRuns);
+            sealedPosition = lastPosition;
+            directory.queue.execute(() -> histograms.remove(number));
+            seal = null;
+        }
+
+        private IdLayout createLayout(long entryCount) {
+            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, false);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.runtime.BackgroundQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The stored operations, which confirm the candidates that hashes propose. Methods are for the node thread. */
+public interface IdRecords {
+    /** The operation that claimed an id. */
+    record Original(long position, long timeMillis, int outcome, boolean hasSameContent) {}
+
+    interface Matcher {
+        /** Returns the operation at position, compared with payload, or null if it claims another key. */
+        @Nullable
+        Original matchRecord(long position, IdKey key, byte[] payload);
+    }
+
+    /** Returns the position after which all records are on local disk. */
+    long getLocalPosition();
+
+    boolean isInMemory(long position);
+
+    /** Returns whether the record at position, and every earlier one, is decided and can no longer change. */
+    boolean isSealed(long position);
+
+    /** Returns the node thread's matcher, for records that are in memory or not sealed. */
+    Matcher getMatcher();
+
+    /** Runs task on queue with a matcher for any record, and then onDone, even if a record's unavailability ended task. */
+    void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone);
+}

@@ -1,0 +1,62 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs, oldest first, and those among them that a job is reading. */
+final class IdRunList {
+    final List<IdRun> runs = new ArrayList<>();
+    final List<IdRun> mergingRuns = new ArrayList<>();
+
+    static long countEntries(List<IdRun> runs) {
+        return runs.stream().mapToLong(run -> run.layout().entryCount).sum();
+    }
+
+    static long countBytes(List<IdRun> runs) {
+        return runs.stream().mapToLong(run -> run.layout().getByteCount()).sum();
+    }
+
+    void decode(ByteReader in, IdDirectory directory) {
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            var run = new IdRun(directory.openLiveFile(in.readString()), IdLayout.decode(in));
+            long size = run.file().handle.getSize();
+            if (size != run.layout().getByteCount()) {
+                throw new CorruptDataException("file %s has size=%d, expected=%d"
+                        .formatted(run.file().name, size, run.layout().getByteCount()));
+            }
+            runs.add(run);
+        }
+    }
+
+    void encode(ByteWriter out) {
+        out.writeVarint(runs.size());
+        runs.forEach(run -> run.layout().encode(out.writeString(run.file().name)));
+    }
+
+    /**
+     * Returns the longest suffix whose total size is at least ratio times its largest run, so an entry is rewritten once
+     * for each such factor of growth. A run counts as at least minEntryCount. The suffix is limited to spareBytes,
+     * because the inputs of a merge stay until a later checkpoint.
+     */
+    List<IdRun> selectMergeInputs(int ratio, long minEntryCount, long spareBytes) {
+        int firstIndex = runs.size();
+        long total = 0;
+        long largest = 0;
+        long byteCount = 0;
+        for (int index = runs.size() - 1; index >= 0 && !mergingRuns.contains(runs.get(index)); index--) {
+            byteCount += runs.get(index).layout().getByteCount();
+            if (byteCount > spareBytes) {
+                break;
+            }
+            long size = Math.max(minEntryCount, runs.get(index).layout().entryCount);
+            total += size;
+            largest = Math.max(largest, size);
+            // The tolerance lets ratio runs of nearly equal size qualify.
+            firstIndex = 2 * total >= (2L * ratio - 1) * largest ? index : firstIndex;
+        }
+        return List.copyOf(runs.subList(firstIndex, runs.size()));
+    }
+}

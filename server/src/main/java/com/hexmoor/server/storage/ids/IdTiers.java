@@ -1,0 +1,212 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The local runs and their merge policy. The filter covers the runs of open partitions and the hot runs. When it is full,
+ * the hot runs are evicted into at most two cold runs, each of which costs a cold check one read.
+ */
+final class IdTiers {
+    private static final int MERGE_RATIO = 8;
+    /** Below this many filter bits for each id, false positives soon cost more reads than a cold run does. */
+    private static final int FIRST_EVICTION_BITS_PER_KEY = 8;
+    /** Once cold runs exist, false positives only add to their reads. */
+    private static final int EVICTION_BITS_PER_KEY = 20;
+
+    private static final int UNPACED_RUN_COUNT = 32;
+    private static final int BACKLOG_RUN_COUNT = 64;
+
+    private final IdDirectory directory;
+    private final IdRunJobs jobs;
+    private final long minRunEntryCount;
+    private final long filterBitCount;
+    /** By partition number. Their entries have tags. */
+    private final TreeMap<Long, IdRunList> openPartitions = new TreeMap<>();
+    /** The unordered ids of sealed partitions, until they are evicted. */
+    private final IdRunList hot = new IdRunList();
+
+    private final IdRunList cold = new IdRunList();
+    private List<IdRun> filteredRuns = List.of();
+    private List<IdRun> coldRuns = List.of();
+    private long filteredCount;
+    private long removedCount;
+    private boolean isEvicting;
+    private long version;
+    private long mergedVersion;
+
+    IdTiers(IdDirectory directory, IdRunJobs jobs, IdLimits limits, long filterBitCount) {
+        this.directory = directory;
+        this.jobs = jobs;
+        this.filterBitCount = filterBitCount;
+        minRunEntryCount = limits.bufferEntryCount() / 16;
+    }
+
+    void decode(ByteReader in) {
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            getOpenPartition(in.readVarint()).decode(in, directory);
+        }
+        hot.decode(in, directory);
+        cold.decode(in, directory);
+        onChanged();
+    }
+
+    void encode(ByteWriter out) {
+        out.writeVarint(openPartitions.size());
+        openPartitions.forEach((number, partition) -> partition.encode(out.writeVarint(number)));
+        hot.encode(out);
+        cold.encode(out);
+    }
+
+    /** Returns the runs that the filter covers, newest first. The list is replaced, not modified, when they change. */
+    List<IdRun> getFilteredRuns() {
+        return filteredRuns;
+    }
+
+    List<IdRun> getColdRuns() {
+        return coldRuns;
+    }
+
+    /** Returns a number that grows whenever the runs change; 0 if there has never been one. */
+    long getVersion() {
+        return version;
+    }
+
+    long getFilteredCount() {
+        return filteredCount;
+    }
+
+    /** Returns the number of entries that the filter has stopped needing since opening. */
+    long getRemovedCount() {
+        return removedCount;
+    }
+
+    boolean isMergeUrgent() {
+        return filteredRuns.size() > UNPACED_RUN_COUNT;
+    }
+
+    boolean isBacklogged() {
+        return filteredRuns.size() > BACKLOG_RUN_COUNT && !jobs.isIdle();
+    }
+
+    /** Returns the number of the oldest open partition, or Long.MAX_VALUE. */
+    long getFirstOpenNumber() {
+        return openPartitions.isEmpty() ? Long.MAX_VALUE : openPartitions.firstKey();
+    }
+
+    IdRunList getOpenPartition(long number) {
+        return openPartitions.computeIfAbsent(number, _ -> new IdRunList());
+    }
+
+    void addOpenRun(long partitionNumber, IdRun run) {
+        getOpenPartition(partitionNumber).runs.add(run);
+        onChanged();
+    }
+
+    void addHotRun(IdRun run) {
+        hot.runs.add(run);
+        onChanged();
+    }
+
+    /** Replaces an open partition by the runs of its unordered ids, which may be its own. */
+    void closePartition(long number, List<IdRun> unorderedRuns) {
+        List<IdRun> runs = getOpenPartition(number).runs;
+        openPartitions.remove(number);
+        runs.stream().filter(run -> !unorderedRuns.contains(run)).forEach(run -> directory.removeLiveFile(run.file()));
+        removedCount += IdRunList.countEntries(runs) - IdRunList.countEntries(unorderedRuns);
+        hot.runs.addAll(unorderedRuns);
+        onChanged();
+    }
+
+    /** Starts the merges that are due. Partitions before firstGrowingNumber are about to be sealed, and are left alone. */
+    void startMerges(long firstGrowingNumber) {
+        if (mergedVersion == version) {
+            return;
+        }
+        mergedVersion = version;
+        long spareBytes = directory.getSpareBytes();
+        for (IdRunList partition : openPartitions.tailMap(firstGrowingNumber).values()) {
+            mergeRuns(partition.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), partition, partition);
+        }
+        if (!isEvicting && cold.mergingRuns.isEmpty() && isColdMergeDue(spareBytes)) {
+            mergeRuns(List.copyOf(cold.runs), cold, cold);
+        }
+        List<IdRun> evictionInputs = selectEvictionInputs();
+        if (evictionInputs.isEmpty() || IdRunList.countBytes(evictionInputs) > spareBytes) {
+            mergeRuns(hot.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), hot, hot);
+        } else if (hot.mergingRuns.isEmpty()) {
+            isEvicting = true;
+            mergeRuns(evictionInputs, hot, cold);
+        }
+    }
+
+    /** Each eviction rewrites the newer cold run, so writes are least if it grows to sqrt(2 * older * evicted). */
+    private boolean isColdMergeDue(long spareBytes) {
+        if (cold.runs.size() < 2 || IdRunList.countBytes(cold.runs) > spareBytes) {
+            return false;
+        }
+        double olderCount = (double) cold.runs.getFirst().layout().entryCount;
+        double newerCount = (double) IdRunList.countEntries(cold.runs) - olderCount;
+        return newerCount * newerCount * EVICTION_BITS_PER_KEY >= 2 * olderCount * (double) filterBitCount;
+    }
+
+    /** Returns the hot runs and the newer cold runs if the filter is full, and otherwise none. */
+    private List<IdRun> selectEvictionInputs() {
+        int bitsPerKey = cold.runs.isEmpty() ? FIRST_EVICTION_BITS_PER_KEY : EVICTION_BITS_PER_KEY;
+        List<IdRun> inputs = new ArrayList<>();
+        if (!isEvicting
+                && filteredCount * bitsPerKey > filterBitCount
+                && 3 * IdRunList.countEntries(hot.runs) >= filteredCount) {
+            inputs.addAll(hot.runs);
+            cold.runs.stream()
+                    .skip(1)
+                    .filter(run -> !cold.mergingRuns.contains(run))
+                    .forEach(inputs::add);
+        }
+        return inputs;
+    }
+
+    /** Replaces inputs, each of which is in source or target, by one run in target. */
+    private void mergeRuns(List<IdRun> inputs, IdRunList source, IdRunList target) {
+        if (inputs.isEmpty()) {
+            return;
+        }
+        inputs.forEach(run -> (source.runs.contains(run) ? source : target).mergingRuns.add(run));
+        var layout = new IdLayout(
+                IdRunList.countEntries(inputs),
+                inputs.stream()
+                        .mapToLong(run -> run.layout().firstPosition)
+                        .min()
+                        .orElseThrow(),
+                inputs.stream()
+                        .mapToLong(run -> run.layout().lastPosition)
+                        .max()
+                        .orElseThrow(),
+                target != hot && target != cold);
+        jobs.startMerge(layout, inputs, merged -> {
+            int index = target.runs.indexOf(inputs.getLast());
+            target.runs.add(index < 0 ? target.runs.size() : index, merged);
+            for (IdRunList list : List.of(source, target)) {
+                list.runs.removeAll(inputs);
+                list.mergingRuns.removeAll(inputs);
+            }
+            inputs.forEach(run -> directory.removeLiveFile(run.file()));
+            long previousCount = filteredCount;
+            onChanged();
+            removedCount += previousCount - filteredCount;
+            isEvicting &= source == target;
+        });
+    }
+
+    private void onChanged() {
+        List<IdRun> runs = new ArrayList<>(hot.runs);
+        openPartitions.values().forEach(partition -> runs.addAll(partition.runs));
+        filteredRuns = List.copyOf(runs.reversed());
+        coldRuns = List.copyOf(cold.runs);
+        filteredCount = IdRunList.countEntries(runs);
+        version++;
+    }
+}

@@ -1,0 +1,119 @@
+package com.hexmoor.testing.benchmark;
+
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.storage.ids.IdCheckListener;
+import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.storage.ids.IdKey;
+import com.hexmoor.server.storage.ids.IdRecords;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an id index on real threads, and checks every answer. Ids are a function of the position of their first use, so it
+ * needs no history. A retry of the id at position p has the position RETRY_OFFSET + p.
+ */
+final class IdIndexDriver implements IdRecords, IdCheckListener {
+    static final String DIRECTORY = "ids";
+
+    private static final long RETRY_OFFSET = 1L << 40;
+    private static final long IDS_PER_MILLISECOND = 128;
+    private static final byte[] PAYLOAD = new byte[40];
+
+    final IdIndex index;
+
+    private final BenchmarkRuntime runtime;
+    private final boolean isOrdered;
+    private final LongAdder pendingCount = new LongAdder();
+
+    IdIndexDriver(BenchmarkRuntime runtime, byte @Nullable [] manifest, long memoryBytes, boolean isOrdered) {
+        this.runtime = runtime;
+        this.isOrdered = isOrdered;
+        index = new IdIndex(runtime, 0, DIRECTORY, manifest, memoryBytes, this);
+    }
+
+    static long hashId(long firstPosition) {
+        return AccountTable.hashAccount(firstPosition);
+    }
+
+    void claimId(long position) {
+        submit(position, position);
+    }
+
+    void retryId(long firstPosition) {
+        submit(RETRY_OFFSET + firstPosition, firstPosition);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        runtime.runUntil(
+                nowNanos -> {
+                    index.deliverChecks(this);
+                    return index.doWork(nowNanos);
+                },
+                condition);
+    }
+
+    void awaitChecks() {
+        runUntil(() -> pendingCount.sum() == 0);
+    }
+
+    @Override
+    public void onFresh(long position) {
+        onRepeat(position, position, 0, Outcome.COMMITTED, true);
+    }
+
+    @Override
+    public void onRepeat(long position, long originalPosition, long timeMillis, int outcome, boolean hasSameContent) {
+        pendingCount.decrement();
+        checkFirstPosition(position, originalPosition);
+    }
+
+    @Override
+    public long getLocalPosition() {
+        return 0;
+    }
+
+    @Override
+    public boolean isInMemory(long position) {
+        return false;
+    }
+
+    @Override
+    public boolean isSealed(long position) {
+        return true;
+    }
+
+    @Override
+    public Matcher getMatcher() {
+        return (position, key, _) ->
+                key.hash() == hashId(position) ? new Original(position, 0, Outcome.COMMITTED, true) : null;
+    }
+
+    @Override
+    public void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
+        queue.execute(() -> task.accept(getMatcher()), onDone);
+    }
+
+    private void submit(long position, long firstPosition) {
+        long hash = hashId(firstPosition);
+        long high = isOrdered ? (firstPosition / IDS_PER_MILLISECOND) << 16 | 0x7000 | (hash & 0xFFF) : hash;
+        long low = isOrdered ? Long.MIN_VALUE | hash >>> 2 : hash * 0x9E3779B97F4A7C15L;
+        long result = index.claim(hash, 1, high, low, position);
+        if (result >= 0) {
+            checkFirstPosition(position, result == IdIndex.FRESH ? position : result);
+        } else {
+            pendingCount.increment();
+            index.startCheck(new IdKey(hash, 1, high, low), position, result, PAYLOAD);
+        }
+    }
+
+    private static void checkFirstPosition(long position, long firstPosition) {
+        if (firstPosition != position % RETRY_OFFSET) {
+            throw new IllegalStateException(
+                    "the index returned firstPosition=" + firstPosition + ", expected=" + position % RETRY_OFFSET);
+        }
+    }
+}
