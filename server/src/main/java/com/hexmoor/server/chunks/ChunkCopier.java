@@ -93,9 +93,16 @@ public final class ChunkCopier {
         plannedCluster = cluster;
         wholeRecipients.clear();
         filteredRecipients.clear();
-        cluster.findNodes(Role.SEQUENCER).forEach(sequencer -> wholeRecipients.add(sequencer.index()));
+        List<NodeConfig> sequencers = cluster.findNodes(Role.SEQUENCER);
+        sequencers.forEach(sequencer -> wholeRecipients.add(sequencer.index()));
         List<NodeConfig> roots = new RelayTree(cluster).findRoots();
         for (NodeConfig relay : cluster.findNodes(Role.RELAY)) {
+            // Bytes cost less between two nodes of one machine than over the network.
+            if (!relay.isLoopback()
+                    && sequencers.stream()
+                            .anyMatch(sequencer -> sequencer.host().equals(relay.host()))) {
+                continue;
+            }
             BitSet ledgers = servedLedgers.get(relay.index());
             if (ledgers == null || ledgers.cardinality() == cluster.ledgers().size()) {
                 wholeRecipients.add(relay.index());
