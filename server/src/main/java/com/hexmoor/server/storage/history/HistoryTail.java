@@ -48,7 +48,7 @@ final class HistoryTail {
 
     private LogCursor mark = LogCursor.START;
     private long bytesSinceStoredMark;
-    private List<RecordBlock.Encoded> writableBlocks = new ArrayList<>();
+    private List<RecordBlock.Writable> writableBlocks = new ArrayList<>();
     private SegmentWriter.Progress written;
     private SegmentWriter.Progress durable;
 
@@ -165,7 +165,7 @@ final class HistoryTail {
     }
 
     private void startWrite(Runnable afterWriteTask, Runnable onWritten) {
-        List<RecordBlock.Encoded> taken = writableBlocks;
+        List<RecordBlock.Writable> taken = writableBlocks;
         writableBlocks = new ArrayList<>();
         Supplier<SegmentWriter.Progress> task = () -> {
             writer.appendBlocks(taken);

@@ -93,7 +93,7 @@ final class RecentBlocks {
     }
 
     /** Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. */
-    void takeWritableBlocks(long markPosition, List<RecordBlock.Encoded> out) {
+    void takeWritableBlocks(long markPosition, List<RecordBlock.Writable> out) {
         for (; handedSequence < nextSequence; handedSequence++) {
             RecordBlock block = getBlock(handedSequence);
             if (!block.isFull(blockBytes)
@@ -101,7 +101,7 @@ final class RecentBlocks {
                     || (!block.isDecided() && nextSequence - handedSequence <= maxHeldCount)) {
                 return;
             }
-            out.add(block.encode(markPosition, encodingBuffer));
+            out.add(block.prepareWrite(encodingBuffer));
         }
     }
 

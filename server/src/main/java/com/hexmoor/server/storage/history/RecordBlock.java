@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,15 @@ final class RecordBlock {
     static final int MAX_RECORDS = 1 << INDEX_BITS;
 
     /** An immutable encoding, which any thread may read. */
-    record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
+    record Encoded(byte[] bytes, long lastPosition) {}
+
+    /** A whole block on its way to a segment. Any thread may call encoder until the block is reused. */
+    record Writable(
+            Consumer<ByteWriter> encoder,
+            long lastPosition,
+            long lastTimeMillis,
+            int payloadBytes,
+            boolean isDecided) {}
 
     private final long[] positions = new long[MAX_RECORDS];
     private final long[] timesMillis = new long[MAX_RECORDS];
@@ -145,15 +154,24 @@ final class RecordBlock {
         if (encoded != null && encoded.lastPosition == positions[limit - 1]) {
             return encoded;
         }
-        buffer.clear().writeVarint(limit);
-        encodePositionsAndLengths(limit, buffer);
-        encodeTimes(limit, buffer);
-        boolean isDecided = encodeOutcomes(limit, buffer);
-        int payloadBytes = payloadOffsets[limit] - payloadOffsets[0];
-        buffer.writeBytes(payloads, payloadOffsets[0], payloadBytes);
-        encoded = new Encoded(
-                buffer.toByteArray(), positions[limit - 1], timesMillis[limit - 1], payloadBytes, isDecided);
+        encodeRecords(limit, buffer.clear());
+        encoded = new Encoded(buffer.toByteArray(), positions[limit - 1]);
         return encoded;
+    }
+
+    /** A decided block no longer changes, so its encoding is left to the writer's thread. */
+    Writable prepareWrite(ByteWriter buffer) {
+        Consumer<ByteWriter> encoder = out -> encodeRecords(count, out);
+        if (!isDecided()) {
+            byte[] bytes = encode(Long.MAX_VALUE, buffer).bytes;
+            encoder = out -> out.writeBytes(bytes, 0, bytes.length);
+        }
+        return new Writable(
+                encoder,
+                getLastPosition(),
+                timesMillis[count - 1],
+                payloadOffsets[count] - payloadOffsets[0],
+                isDecided());
     }
 
     static long decodeFirstPosition(byte[] bytes) {
@@ -207,6 +225,14 @@ final class RecordBlock {
                 : new RecordDetails(0, stored.originalPosition(), stored.originalTimeMillis());
     }
 
+    private void encodeRecords(int limit, ByteWriter out) {
+        out.writeVarint(limit);
+        encodePositionsAndLengths(limit, out);
+        encodeTimes(limit, out);
+        encodeOutcomes(limit, out);
+        out.writeBytes(payloads, payloadOffsets[0], payloadOffsets[limit] - payloadOffsets[0]);
+    }
+
     private void encodePositionsAndLengths(int limit, ByteWriter out) {
         long previousPosition = 0;
         for (int index = 0; index < limit; index++) {
@@ -233,9 +259,7 @@ final class RecordBlock {
         }
     }
 
-    /** Returns whether every encoded record is decided. */
-    private boolean encodeOutcomes(int limit, ByteWriter out) {
-        boolean isDecided = true;
+    private void encodeOutcomes(int limit, ByteWriter out) {
         for (int index = 0, previousIndex = -1; index < limit; index++) {
             RecordDetails stored = getDetails(index);
             if (outcomes[index] != Outcome.COMMITTED || !stored.isEmpty()) {
@@ -243,12 +267,10 @@ final class RecordBlock {
                 if (!stored.isEmpty()) {
                     stored.encode(out);
                 }
-                isDecided &= outcomes[index] != Outcome.UNDECIDED;
                 previousIndex = index;
             }
         }
         out.writeByte(0);
-        return isDecided;
     }
 
     /** Nearly all of these values have one byte, so a predicted branch is faster than the reader's arithmetic. */

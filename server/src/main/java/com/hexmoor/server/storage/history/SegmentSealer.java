@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
-import java.util.ArrayList;
 import java.util.function.Supplier;
 
 /**
@@ -32,7 +31,7 @@ final class SegmentSealer {
         this.tail = tail;
         this.tasks = tasks;
         this.queue = queue;
-        minLateOutcomeLimit = tail.segmentBytes / 512;
+        minLateOutcomeLimit = tail.segmentBytes / 2048;
         lateOutcomeLimit = minLateOutcomeLimit;
     }
 
@@ -44,7 +43,7 @@ final class SegmentSealer {
         }
         if (decidedPosition >= blockedPosition) {
             startSealing(durable.fullCount(), decidedPosition);
-        } else if (tail.lateOutcomes.getCount() > lateOutcomeLimit) {
+        } else if (tail.lateOutcomes.getEntryCount() > lateOutcomeLimit) {
             startStoringOutcomes(durable.fullPosition());
         }
     }
@@ -66,20 +65,16 @@ final class SegmentSealer {
         isBusy = true;
         LateOutcomes outcomes = tail.lateOutcomes.copyRange(0, fullPosition);
         Supplier<LateOutcomes> task = () -> {
-            long storedPosition = 0;
-            for (long position : outcomes.listPositions()) {
-                if (position > storedPosition) {
-                    storedPosition = storeOutcomes(store.findSegment(position), outcomes)
-                            .range()
-                            .lastPosition();
-                }
+            for (long position = outcomes.findNextPosition(0); position != Long.MAX_VALUE; ) {
+                SegmentFooter footer = storeOutcomes(store.findSegment(position), outcomes);
+                position = outcomes.findNextPosition(footer.range().lastPosition());
             }
             return outcomes;
         };
         tasks.compute(queue, task, stored -> {
             isBusy = false;
             tail.lateOutcomes = tail.lateOutcomes.copyWithout(stored);
-            lateOutcomeLimit = minLateOutcomeLimit + 2L * tail.lateOutcomes.getCount();
+            lateOutcomeLimit = minLateOutcomeLimit + 2L * tail.lateOutcomes.getEntryCount();
         });
     }
 
@@ -126,15 +121,13 @@ final class SegmentSealer {
         boolean isDecided = true;
         for (int nextBlock = 0; nextBlock < source.index().getBlockCount(); ) {
             nextBlock = source.readBlocks(nextBlock, READ_BYTES, readBuffer);
-            var encoded = new ArrayList<RecordBlock.Encoded>();
             for (var in = new ByteReader().wrap(readBuffer.getArray(), 0, readBuffer.getLength());
                     in.hasRemaining(); ) {
                 Segment.decodeBlock(in, block);
                 outcomes.applyTo(block);
                 isDecided &= block.isDecided();
-                encoded.add(block.encode(Long.MAX_VALUE, encodingBuffer));
+                output.appendBlock(block.prepareWrite(encodingBuffer));
             }
-            output.appendBlocks(encoded);
         }
         return isDecided;
     }
