@@ -18,7 +18,6 @@ import com.hexmoor.server.engine.state.AccountCapture;
 import com.hexmoor.server.engine.state.AccountHash;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
-import com.hexmoor.server.engine.state.TableScan;
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.ChainPublisher;
 import com.hexmoor.server.graph.Decision;
@@ -26,6 +25,7 @@ import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.GraphCodec;
 import com.hexmoor.server.graph.Scheduling;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
@@ -38,19 +38,18 @@ import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One ledger's deterministic state machine, and the only interface to the packages below this one. Its input is slices,
- * history records, and other ledgers' results; its output is the publication, the history and snapshots. Call it only on
- * the node thread.
+ * history records, and other ledgers' results; its output is the publication, the history and snapshots. Call it on the
+ * node thread, or on a worker while that thread waits for it. Visitors and observers may thus run on a worker too, and must
+ * touch only their replica's state.
  */
 public final class LedgerEngine {
     /** Estimates the operation count of a slice that is not yet parsed. */
-    private static final int TYPICAL_ITEM_BYTES = 40;
+    public static final int TYPICAL_ITEM_BYTES = 40;
 
     private static final long CAPTURE_POLL_INTERVAL_NANOS = 5_000_000;
 
@@ -58,7 +57,7 @@ public final class LedgerEngine {
     private final Boundaries boundaries = new Boundaries();
     private final OutcomeRecorder recorder;
     private final ResultApplier applier;
-    private final Decider decider;
+
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
     private final List<AccountCapture> captures = new ArrayList<>();
@@ -91,18 +90,28 @@ public final class LedgerEngine {
         long hashRangePositions = 1L << hashRangeBits;
         boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
         recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
-        graph = new DependencyGraph(accounts.getQueuePools(), recorder);
+        graph = new DependencyGraph(accounts.queues, recorder);
         applier = new ResultApplier(graph, recorder, history);
-        decider = new Decider(graph, recorder, history);
+
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        IntFunction<Plan> createPlan =
-                idShardCount -> new Plan(input, ledger, ledgerCode, idKeys, accounts.shards.length, idShardCount);
-        runner = new PlanRunner(createPlan.apply(1), history, idIndex, accounts.shards, decider);
-        parallelThreshold = settings.getInt("parallel_threshold", 1024);
-        pipeline = new PlanPipeline(runner, idIndex, runtime.getWorkers(), createPlan, parallelThreshold);
+        runner = new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history);
+        parallelThreshold = getParallelThreshold(settings);
+        pipeline = new PlanPipeline(
+                input,
+                runner,
+                idIndex,
+                history,
+                runtime.getWorkers(),
+                () -> new Plan(input, ledger, ledgerCode, idKeys),
+                parallelThreshold);
         selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
+    }
+
+    /** Returns the number of operations that are worth waking a worker. */
+    public static int getParallelThreshold(Settings settings) {
+        return settings.getInt("parallel_threshold", 512);
     }
 
     /** Returns the end of the executed input; operations through it may still be undecided. */
@@ -192,33 +201,31 @@ public final class LedgerEngine {
         return new IdKey(idKeys.hashKey(principal, idHigh, idLow), principal, idHigh, idLow);
     }
 
+    /** Returns whether input through end notifies a boundary listener, which needs the node thread. */
+    public boolean crossesBoundary(LogCursor end) {
+        return end.position() + 1 >= boundaries.getLimitPosition();
+    }
+
     /**
      * Executes the items of a slice that starts at the cursor, and applies the results that follow it. Those for earlier
      * slices are applied first, which narrows the bounds that this slice's checks see.
      *
      * @param repairNanos the time from which the slice's undecided operations are overdue
+     * @param mayUseWorkers false on a worker, which also requires that {@link #crossesBoundary} is false for end
      */
-    public void executeSlice(ByteReader items, LogCursor end, ByteReader results, long repairNanos) {
-        decider.setRepairNanos(repairNanos);
+    public void executeSlice(
+            ByteReader items, LogCursor end, ByteReader results, long repairNanos, boolean mayUseWorkers) {
         long startPosition = cursor.position();
-        startInput(items.getArray(), false);
+        startInput(items.getArray(), false, repairNanos);
         var parser = new SliceParser(items, startPosition, input, history);
-        if (canUseWorkers()
-                && selector.prefersWorkers()
-                && items.getRemaining() / TYPICAL_ITEM_BYTES >= parallelThreshold) {
-            // Neither job can be split, so they run side by side.
-            runtime.getWorkers().runAll(2, task -> {
-                if (task == 0) {
-                    applier.addResults(results, 0, startPosition);
-                } else {
-                    parser.prefetchItems();
-                    parser.parseBefore(boundaries.getLimitPosition());
-                }
-            });
-        } else {
-            applyResults(results, 0, startPosition);
-            parser.parseBefore(boundaries.getLimitPosition());
-        }
+        Runnable applyEarlierResults = () -> {
+            applier.addResults(results, 0, startPosition);
+            graph.resolveDecidedChecks();
+        };
+        runInput(
+                applyEarlierResults,
+                () -> parser.parseBefore(boundaries.getLimitPosition()),
+                mayUseWorkers ? items.getRemaining() / TYPICAL_ITEM_BYTES : 0);
         while (parser.hasRemaining()) {
             splitInputBefore(parser.getNextPosition());
             parser.parseBefore(boundaries.getLimitPosition());
@@ -235,9 +242,7 @@ public final class LedgerEngine {
      * @param inHistory whether they come from this replica's own history
      */
     public void executeRecords(byte[] bytes, int offset, int length, boolean inHistory, long repairNanos) {
-        decider.setRepairNanos(repairNanos);
-        startInput(bytes, inHistory);
-        input.acquireLines();
+        startInput(bytes, inHistory, repairNanos);
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
             next = record.parse(bytes, start);
@@ -282,11 +287,11 @@ public final class LedgerEngine {
 
     /** Reports account as of the cursor, now or once the operations on it are decided. */
     public void observeAccount(long account, BalanceObserver observer, long token) {
-        accounts.getShard(account).observe(account, observer, token);
+        accounts.observe(account, observer, token);
     }
 
     public int countWaitingObservers(long account) {
-        return accounts.getShard(account).countWaitingReads(account);
+        return accounts.countWaitingReads(account);
     }
 
     /** Visits every account as of the cursor, in steps of {@link #doWork}, and then passes that position to onCaptured. */
@@ -310,9 +315,9 @@ public final class LedgerEngine {
                 (cursor.position() / intervalPositions + 1) * intervalPositions, intervalPositions, onBoundary);
     }
 
-    /** Starts a snapshot of the account tables, which {@link #encodeState} at the same cursor completes. */
-    public TableScan startCheckpointScan(boolean full, Supplier<AccountVisitor> createVisitor) {
-        return new TableScan(accounts, table -> table.startSnapshot(!full, true, createVisitor.get()));
+    /** Starts a snapshot of the account table, which {@link #encodeState} at the same cursor completes. */
+    public AccountTable.Snapshot startCheckpointScan(boolean full, AccountVisitor visitor) {
+        return accounts.table.startSnapshot(!full, true, visitor);
     }
 
     /** Advances the work that needs no input, and returns a deadline. */
@@ -330,7 +335,7 @@ public final class LedgerEngine {
         }
     }
 
-    /** Encodes the state that the account tables and the id index do not hold. */
+    /** Encodes the state that the account table and the id index do not hold. */
     public void encodeState(ByteWriter out) {
         cursor.encode(out);
         out.writeSizedBytes(accounts.getIssued().toByteArray());
@@ -345,7 +350,7 @@ public final class LedgerEngine {
         boundaries.skipThrough(cursor.position());
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         recorder.outcomeHash.decode(in);
-        GraphCodec.decode(in, graph, account -> accounts.getShard(account).restoreQueue(account));
+        GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             history.read(decision.position, record);
             if (record.outcome != Outcome.UNDECIDED) {
@@ -356,12 +361,8 @@ public final class LedgerEngine {
     }
 
     private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
-        try {
-            applier.addResults(results, afterPosition, throughPosition);
-        } finally {
-            recorder.storeDeferredOutcomes();
-        }
-        graph.drainOnWorkers(runtime.getWorkers(), getMinParallelEntryCount());
+        applier.addResults(results, afterPosition, throughPosition);
+        runner.completeResults();
     }
 
     private long advanceCaptures(long nowNanos) {
@@ -371,8 +372,8 @@ public final class LedgerEngine {
         if (nowNanos >= nextCaptureNanos) {
             // A completion callback may start another capture.
             List.copyOf(captures).stream().filter(AccountCapture::advance).forEach(captures::remove);
-            nextCaptureNanos =
-                    nowNanos + (isCaptureScanning() ? TableScan.STEP_INTERVAL_NANOS : CAPTURE_POLL_INTERVAL_NANOS);
+            nextCaptureNanos = nowNanos
+                    + (isCaptureScanning() ? AccountTable.Snapshot.STEP_INTERVAL_NANOS : CAPTURE_POLL_INTERVAL_NANOS);
         }
         return nextCaptureNanos;
     }
@@ -381,39 +382,17 @@ public final class LedgerEngine {
         return !captures.isEmpty() && captures.stream().anyMatch(AccountCapture::isScanning);
     }
 
-    /** During a capture a write visits the record that it replaces, and the visitor may run only on the node thread. */
-    private boolean canUseWorkers() {
-        return accounts.shards.length > 1 && !isCaptureScanning();
-    }
-
-    /** Resolving an entry is a small part of an operation's work, but it also needs only one pass. */
-    private int getMinParallelEntryCount() {
-        return canUseWorkers() && selector.prefersWorkers() ? Math.ceilDiv(parallelThreshold, 2) : Integer.MAX_VALUE;
-    }
-
-    private void startInput(byte[] bytes, boolean inHistory) {
+    private void startInput(byte[] bytes, boolean inHistory, long repairNanos) {
+        input.repairNanos = repairNanos;
         input.bytes = bytes;
         input.inHistory = inHistory;
         input.count = 0;
-    }
-
-    private void runLargeInput() {
-        long startNanos = runtime.getNanoTime();
-        if (selector.prefersWorkers()) {
-            pipeline.runInput(getMinParallelEntryCount());
-        } else {
-            runner.runInput();
-        }
-        if (selectsWorkers) {
-            selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
-        }
     }
 
     /** Executes the input so far, and notifies the listeners, if a boundary lies before position. */
     private void splitInputBefore(long position) {
         if (position >= boundaries.getLimitPosition()) {
             runInput();
-            graph.drain();
             boundaries.notifyThrough(position - 1);
         }
     }
@@ -429,17 +408,25 @@ public final class LedgerEngine {
         }
     }
 
+    /** Executes the operations that are already in the input. */
     private void runInput() {
         if (input.count > 0) {
-            lastOperationPosition = input.positions[input.count - 1];
-            if (canUseWorkers() && input.count >= parallelThreshold) {
-                runLargeInput();
-            } else {
-                runner.runInput();
+            runInput(() -> {}, () -> {}, input.count);
+        }
+    }
+
+    /** parallelOperationCount estimates the input's size, and is 0 if workers must not be used. */
+    private void runInput(Runnable applyResults, Runnable parseInput, int parallelOperationCount) {
+        boolean isLarge = parallelOperationCount >= parallelThreshold
+                && runtime.getWorkers().getWorkerCount() > 1;
+        long startNanos = isLarge ? runtime.getNanoTime() : 0;
+        pipeline.runInput(applyResults, parseInput, isLarge && selector.prefersWorkers());
+        if (input.count > 0) {
+            if (isLarge && selectsWorkers) {
+                selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
             }
+            lastOperationPosition = input.positions[input.count - 1];
             input.count = 0;
-        } else {
-            decider.completeResults();
         }
     }
 

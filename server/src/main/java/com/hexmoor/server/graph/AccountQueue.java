@@ -147,7 +147,7 @@ public final class AccountQueue extends Bounds {
         Entry entry = createEntry(position, amount, rank, Entry.SETTLED, 0, 0);
         insertBefore(sentinel.next, entry);
         unorderedCount--;
-        return pool.getHandle(entry);
+        return entry.id;
     }
 
     /** Removes entry, whose operation is decided, and returns it to the pool. */
@@ -264,6 +264,6 @@ public final class AccountQueue extends Bounds {
             tracker.onAppend(entry);
         }
         addUndecided(entry.amount);
-        return pool.getHandle(entry);
+        return entry.id;
     }
 }

@@ -35,9 +35,7 @@ public final class ChainPublisher {
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             decision.writeOwnReads(graph.unpublishedReads.continueRecord(decision.position));
         }
-        for (QueuePool pool : graph.pools) {
-            pool.trackers.forEach(QueueTracker::endChain);
-        }
+        graph.pool.trackers.forEach(QueueTracker::endChain);
     }
 
     public void publishReads(int ledger, ResultStream out) {
@@ -47,20 +45,16 @@ public final class ChainPublisher {
     /** The graph must be drained. */
     public void publishChains(ResultStream out) {
         orderLegsOfNewChains();
-        for (QueuePool pool : graph.pools) {
-            for (int index = 0; index < pool.trackers.size(); index++) {
-                publishChain(pool.trackers.get(index), out);
-            }
+        for (int index = 0; index < graph.pool.trackers.size(); index++) {
+            publishChain(graph.pool.trackers.get(index), out);
         }
     }
 
     private void orderLegsOfNewChains() {
-        for (QueuePool pool : graph.pools) {
-            for (int index = 0; index < pool.trackers.size(); index++) {
-                QueueTracker tracker = pool.trackers.get(index);
-                if (tracker.unsettledCount > 0 && tracker.queue.unorderedCount > 0) {
-                    neededHandles.set(pool.getUnorderedHandle(tracker.queue.tag) & FILTER_MASK);
-                }
+        for (int index = 0; index < graph.pool.trackers.size(); index++) {
+            QueueTracker tracker = graph.pool.trackers.get(index);
+            if (tracker.unsettledCount > 0 && tracker.queue.unorderedCount > 0) {
+                neededHandles.set(~tracker.queue.tag & FILTER_MASK);
             }
         }
         if (!neededHandles.isEmpty()) {

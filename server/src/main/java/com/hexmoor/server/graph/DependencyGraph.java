@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.WorkerPool;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +47,10 @@ public final class DependencyGraph {
         default void onChainEnd(long account) {}
     }
 
-    final QueuePool[] pools;
+    final QueuePool pool;
     final ReadBuffer unpublishedReads = new ReadBuffer();
 
     private final Listener listener;
-
-    private final int poolIndexBits;
-    private final int poolIndexMask;
-
-    /** The sums of each pool. */
-    private final PendingSums[] poolSums;
 
     private final DecisionTable decisions = new DecisionTable();
     private final OperationLog log = decisions.log;
@@ -70,19 +62,10 @@ public final class DependencyGraph {
     private long nextRescanNanos;
     private long nextVisitNanos;
 
-    /** The pools must have no entries yet, and either all or none have {@link PendingSums}. */
-    public DependencyGraph(List<QueuePool> pools, Listener listener) {
-        this.pools = pools.toArray(QueuePool[]::new);
-        poolSums =
-                pools.stream().map(pool -> pool.sums).filter(Objects::nonNull).toArray(PendingSums[]::new);
-
+    /** pool must have no entries yet. */
+    public DependencyGraph(QueuePool pool, Listener listener) {
+        this.pool = pool;
         this.listener = listener;
-        poolIndexBits = Integer.SIZE - Integer.numberOfLeadingZeros(pools.size() - 1);
-        poolIndexMask = (1 << poolIndexBits) - 1;
-        for (int index = 0; index < pools.size(); index++) {
-            pools.get(index).index = index;
-            pools.get(index).indexBits = poolIndexBits;
-        }
     }
 
     public int getUndecidedCount() {
@@ -91,12 +74,9 @@ public final class DependencyGraph {
 
     /** Returns the heap that the undecided operations take. */
     public long estimateBytes() {
-        long byteCount =
-                (long) OPERATION_BYTES * getUndecidedCount() + (long) UNORDERED_LEG_BYTES * log.getLiveCheckCount();
-        for (QueuePool pool : pools) {
-            byteCount += pool.estimateBytes();
-        }
-        return byteCount;
+        return (long) OPERATION_BYTES * getUndecidedCount()
+                + (long) UNORDERED_LEG_BYTES * log.getLiveCheckCount()
+                + pool.estimateBytes();
     }
 
     /** Returns the undecided operation that was created first. */
@@ -144,7 +124,7 @@ public final class DependencyGraph {
 
     /** Makes an entry, by the handle that its queue returned, part of decision. */
     public void attach(Decision decision, int entryHandle) {
-        decision.addEntry(getEntry(entryHandle));
+        decision.addEntry(pool.getEntry(entryHandle));
         if (decision.failure != Decision.NO_FAILURE) {
             markReady(decision);
         }
@@ -161,11 +141,11 @@ public final class DependencyGraph {
     }
 
     /** Has the next drain resolve an entry or an unordered leg, if handle is not 0. It must belong to no decision. */
-    public void decideCheck(int handle, long amount, boolean committed) {
+    private void decideCheck(int handle, long amount, boolean committed) {
         if (handle < 0) {
-            getSums(handle).decideLeg(~handle >>> poolIndexBits, amount, committed);
+            requireNonNull(pool.sums).decideLeg(~handle, amount, committed);
         } else if (handle != NONE) {
-            getPool(handle).decideEntry(getEntry(handle), committed);
+            pool.decideEntry(pool.getEntry(handle), committed);
         }
     }
 
@@ -210,25 +190,15 @@ public final class DependencyGraph {
     public void drain() {
         do {
             updateReadyDecisions();
-            for (QueuePool pool : pools) {
-                pool.resolveDecidedEntries();
-                advanceDirtyQueues(pool);
-            }
+            pool.resolveDecidedEntries();
+            advanceDirtyQueues();
         } while (readyCount > 0);
         log.compactIfSparse();
     }
 
-    /** Like {@link #drain}; workers resolve the entries that are decided at once, if there are minEntryCount. */
-    public void drainOnWorkers(WorkerPool workers, int minEntryCount) {
-        updateReadyDecisions();
-        int entryCount = 0;
-        for (QueuePool pool : pools) {
-            entryCount += pool.getDecidedCount();
-        }
-        if (entryCount >= minEntryCount) {
-            workers.runAll(pools.length, index -> pools[index].resolveDecidedEntries());
-        }
-        drain();
+    /** Does the part of a drain that follows from {@link #decidePassedOperation}, and calls no listener. */
+    public void resolveDecidedChecks() {
+        pool.resolveDecidedEntries();
     }
 
     /** Rescans at intervals while operations are undecided, and returns when to call again. */
@@ -254,15 +224,13 @@ public final class DependencyGraph {
     private long rescan(boolean visitsEntries) {
         drain();
         long visitedCount = 0;
-        for (QueuePool pool : pools) {
-            for (QueueTracker tracker : pool.trackers) {
-                visitedCount += tracker.rescan(rescanBounds, this, visitsEntries);
-                if (!tracker.isBlocked() && !tracker.chained) {
-                    tracker.queue.tracker = null;
-                }
+        for (QueueTracker tracker : pool.trackers) {
+            visitedCount += tracker.rescan(rescanBounds, this, visitsEntries);
+            if (!tracker.isBlocked() && !tracker.chained) {
+                tracker.queue.tracker = null;
             }
-            pool.trackers.removeIf(tracker -> tracker.queue.tracker == null);
         }
+        pool.trackers.removeIf(tracker -> tracker.queue.tracker == null);
         drain();
         return visitedCount;
     }
@@ -274,14 +242,12 @@ public final class DependencyGraph {
      */
     public int findSaturatedAccounts(int limit, List<Long> accounts) {
         int stalledCheckCount = 0;
-        for (QueuePool pool : pools) {
-            for (QueueTracker tracker : pool.trackers) {
-                // A queue that is merely long, and moves, is no reason to refuse work.
-                if (tracker.stalledRescanCount >= 20) {
-                    stalledCheckCount += Math.min(tracker.unsettledCount, limit);
-                    if (tracker.unsettledCount >= limit || tracker.risksMoreStalledChecks()) {
-                        accounts.add(tracker.stallsEveryCheck() ? ~tracker.queue.account : tracker.queue.account);
-                    }
+        for (QueueTracker tracker : pool.trackers) {
+            // A queue that is merely long, and moves, is no reason to refuse work.
+            if (tracker.stalledRescanCount >= 20) {
+                stalledCheckCount += Math.min(tracker.unsettledCount, limit);
+                if (tracker.unsettledCount >= limit || tracker.risksMoreStalledChecks()) {
+                    accounts.add(tracker.stallsEveryCheck() ? ~tracker.queue.account : tracker.queue.account);
                 }
             }
         }
@@ -296,29 +262,13 @@ public final class DependencyGraph {
             for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
                 int handle = log.getHandle(check);
                 if (handle < 0 && (index < firstRecentIndex || isSelected.test(handle))) {
-                    int entryHandle = getSums(handle)
-                            .orderLeg(
-                                    ~handle >>> poolIndexBits,
-                                    log.getPosition(index),
-                                    log.getRank(check),
-                                    log.getAmount(check));
+                    int entryHandle = requireNonNull(pool.sums)
+                            .orderLeg(~handle, log.getPosition(index), log.getRank(check), log.getAmount(check));
                     log.setHandle(check, entryHandle);
                 }
             }
         }
         log.firstUnorderedIndex = Math.max(firstIndex, firstRecentIndex);
-    }
-
-    private Entry getEntry(int entryHandle) {
-        return getPool(entryHandle).getEntry(entryHandle >>> poolIndexBits);
-    }
-
-    private QueuePool getPool(int entryHandle) {
-        return pools[entryHandle & poolIndexMask];
-    }
-
-    private PendingSums getSums(int unorderedHandle) {
-        return poolSums[~unorderedHandle & poolIndexMask];
     }
 
     /** Returns whether any of them is an entry. */
@@ -341,8 +291,7 @@ public final class DependencyGraph {
         }
     }
 
-    /** The first part of a drain, after which {@link QueuePool#resolveDecidedEntries} may run on workers. */
-    public void updateReadyDecisions() {
+    private void updateReadyDecisions() {
         for (int index = 0; index < readyCount; index++) {
             update(decisions.getById(readyIds[index]));
         }
@@ -419,7 +368,7 @@ public final class DependencyGraph {
         }
     }
 
-    private void advanceDirtyQueues(QueuePool pool) {
+    private void advanceDirtyQueues() {
         while (!pool.dirtyIds.isEmpty()) {
             AccountQueue queue = pool.getQueue(pool.dirtyIds.popInt());
             queue.dirty = false;

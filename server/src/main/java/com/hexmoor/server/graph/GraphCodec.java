@@ -7,7 +7,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import java.util.function.LongFunction;
 
-/** Stores a replica's undecided operations in a checkpoint, in a form that any worker count can restore. */
+/** Stores a replica's undecided operations in a checkpoint. */
 public final class GraphCodec {
     private GraphCodec() {}
 
@@ -27,9 +27,7 @@ public final class GraphCodec {
                 out.writeVarint(decision.getParticipant(index));
             }
         }
-        for (QueuePool pool : graph.pools) {
-            pool.visitQueues(queue -> encodeQueue(queue, out.writeBoolean(true)));
-        }
+        graph.pool.visitQueues(queue -> encodeQueue(queue, out.writeBoolean(true)));
         out.writeBoolean(false);
     }
 

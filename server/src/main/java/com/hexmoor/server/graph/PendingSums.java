@@ -8,14 +8,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The undecided amounts on one worker's accounts. An account that has any carries a tag, the id of its record here.
+ * The undecided amounts on a ledger's accounts. An account that has any carries a tag, the id of its record here.
  *
  * <p>A leg that has passed its check matters to later checks only through the bounds, so it is <i>unordered</i>: it is
  * added to the record's sums, and the balance stays in the store. The account gets an {@link AccountQueue}, which then
  * holds the balance, only for what needs an order. Unordered legs count as preceding all of a queue's entries.
  */
 public final class PendingSums extends Padded {
-    /** The accounts' balances and tags. A worker may call it. */
+    /** The accounts' balances and tags.  */
     public interface Store {
         long getBalance(long account);
 
@@ -101,24 +101,21 @@ public final class PendingSums extends Padded {
         return NONE;
     }
 
-    /**
-     * Evaluates a check after all undecided amounts of the account with tag, and after further undecided debits and
-     * credits of the given total magnitudes. A magnitude of Long.MAX_VALUE stands for any larger one.
-     */
-    public long evaluate(int tag, long balance, long debits, long credits, long minimum, long maximum, int code) {
+    /** Evaluates a check after all undecided amounts of the account with tag. */
+    public long evaluate(int tag, long balance, long minimum, long maximum, int code) {
         AccountQueue queue = findQueue(tag);
-        if (queue == null) {
-            int offset = tag * STRIDE;
-            long high = balance + records[offset + CREDITS] + credits;
-            long low = balance + records[offset + DEBITS] - debits;
-            // The interval is then narrower than 2^63, so it has wrapped around only if it is reversed.
-            if ((debits | credits) >>> 60 == 0 && low <= high && !pool.exactOnly) {
-                return LegRead.evaluate(low, high, minimum, maximum, code);
-            }
-        } else if ((debits | credits) == 0) {
+        if (queue != null) {
             return queue.evaluate(minimum, maximum, code);
         }
-        return evaluateBounds(tag, balance, debits, credits, minimum, maximum, code);
+        long high = balance + records[tag * STRIDE + CREDITS];
+        long low = balance + records[tag * STRIDE + DEBITS];
+        if (pool.exactOnly && low != high) {
+            return LegRead.UNSETTLED;
+        }
+        // The interval is narrower than 2^63, so it has wrapped around only if it is reversed.
+        return low <= high
+                ? LegRead.evaluate(low, high, minimum, maximum, code)
+                : LegRead.evaluate(Long.MIN_VALUE, Long.MAX_VALUE, minimum, maximum, code);
     }
 
     /** Adds the amount of a leg that passed its check, and returns its handle for the graph. */
@@ -133,7 +130,7 @@ public final class PendingSums extends Padded {
         int offset = tag * STRIDE;
         records[offset + (int) (amount >>> 63)] += amount;
         records[offset + STATE] = state + 1;
-        return pool.getUnorderedHandle(tag);
+        return ~tag;
     }
 
     /** Visits the accounts that have a tag. */
@@ -150,10 +147,6 @@ public final class PendingSums extends Padded {
         AccountQueue queue = getOrCreateQueue(tag, store.getBalance(records[tag * STRIDE + ACCOUNT]));
         subtractLeg(tag, amount);
         return queue.prependUnordered(position, amount, rank);
-    }
-
-    int getDecidedCount() {
-        return decidedCount;
     }
 
     /** Has {@link #resolveDecidedLegs} resolve an unordered leg. */
@@ -216,24 +209,6 @@ public final class PendingSums extends Padded {
         int offset = tag * STRIDE;
         records[offset + (int) (amount >>> 63)] -= amount;
         return --records[offset + STATE];
-    }
-
-    private long evaluateBounds(
-            int tag, long balance, long debits, long credits, long minimum, long maximum, int code) {
-        var bounds = new Bounds();
-        AccountQueue queue = findQueue(tag);
-        if (queue == null) {
-            int offset = tag * STRIDE;
-            bounds.reset(balance);
-            bounds.addSums(records[offset + DEBITS], records[offset + CREDITS], (int) records[offset + STATE]);
-        } else if (queue.hasUndecidedUpdate()) {
-            return LegRead.UNSETTLED;
-        } else {
-            bounds.copyFrom(queue);
-        }
-        bounds.addUndecided(-debits);
-        bounds.addUndecided(credits);
-        return bounds.evaluate(minimum, maximum, code, pool.exactOnly);
     }
 
     private int getQueueId(int tag) {

@@ -8,12 +8,11 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queues and entries of one worker's accounts, recycled. One thread uses it at a time. Outside the pool, an entry
- * is named by a positive handle: its id above the pool's index in the graph. An unordered leg's handle is the
- * complement of the same for its account's tag.
+ * A ledger's queues and entries, recycled. Outside the pool, an entry is named by a positive handle, which is its id. An
+ * unordered leg's handle is the complement of its account's tag.
  */
 public final class QueuePool extends Padded {
-    /** What the owner of the accounts does when their queues change. A worker may call it. */
+    /** What the owner of the accounts does when their queues change.  */
     public interface Owner {
         /** The last entry is gone; the owner may release queue. */
         void onEmpty(AccountQueue queue);
@@ -40,10 +39,6 @@ public final class QueuePool extends Padded {
     /** Needed only for queues that get updates. */
     @Nullable
     TermsStore terms;
-
-    // Set by the graph.
-    int index;
-    int indexBits;
 
     private final IdAllocator queueIds = new IdAllocator();
     private final IdAllocator entryIds = new IdAllocator();
@@ -97,18 +92,6 @@ public final class QueuePool extends Padded {
         return entries[id];
     }
 
-    int getHandle(Entry entry) {
-        return entry.id << indexBits | index;
-    }
-
-    int getUnorderedHandle(int tag) {
-        return ~(tag << indexBits | index);
-    }
-
-    int getDecidedCount() {
-        return decidedIds.size() + (sums == null ? 0 : sums.getDecidedCount());
-    }
-
     Entry takeEntry(AccountQueue queue) {
         int id = entryIds.allocateId();
         if (id >= entries.length) {
@@ -121,8 +104,7 @@ public final class QueuePool extends Padded {
         entryIds.releaseId(entry.id);
     }
 
-    /** Touches only this pool and its owner, so pools may run it concurrently. */
-    public void resolveDecidedEntries() {
+    void resolveDecidedEntries() {
         if (sums != null) {
             sums.resolveDecidedLegs();
         }

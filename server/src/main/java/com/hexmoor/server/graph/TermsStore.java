@@ -2,7 +2,7 @@ package com.hexmoor.server.graph;
 
 /**
  * The accounts' limits and states, as of just before each account's first undecided update. An entry behind that update is
- * <i>unbound</i>: its check is stated only when no update precedes it any more. A worker may call these methods.
+ * <i>unbound</i>: its check is stated only when no update precedes it any more.
  */
 public interface TermsStore {
     long getOverdraftLimit(long account);

@@ -11,14 +11,14 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fork-join on the calling thread and workerCount - 1 others. Each thread starts at its own share of the tasks, which
- * keeps a task's data in one core's cache, and then takes unclaimed ones, so a late thread delays nothing.
+ * Fork-join on the calling thread and workerCount - 1 others. Each thread starts at the task with its own index, and then takes
+ * unclaimed ones, so a late thread delays nothing.
  */
 public final class ThreadedWorkerPool implements WorkerPool {
     public static final int MAX_WORKER_COUNT = 8;
 
-    /** Bridges the gaps between the passes of one slice, where parking would cost the caller 25 us for each wakeup. */
-    private static final long POLL_NANOS = 250_000;
+    /** A wakeup costs the caller about 25 us, so a thread polls for as long before it parks. */
+    private static final long POLL_NANOS = 25_000;
 
     /** After this time, a polling thread lets any other runnable thread have its core. */
     private static final long SPIN_NANOS = 10_000;
@@ -54,9 +54,9 @@ public final class ThreadedWorkerPool implements WorkerPool {
         }
         var job = new Job(taskCount, task);
         currentJob = job;
-        wakeChildren(0);
-        job.runTasks(0, getWorkerCount());
-        waitUntil(() -> job.remainingCount.get() == 0);
+        wakeChildren(0, taskCount);
+        job.runTasks(0);
+        parkUntil(() -> job.remainingCount.get() == 0);
         switch (job.failure.get()) {
             case null -> {}
             case Error error -> throw error;
@@ -64,9 +64,16 @@ public final class ThreadedWorkerPool implements WorkerPool {
         }
     }
 
+    @Override
+    public void waitUntil(BooleanSupplier condition) {
+        pollUntil(condition, Long.MAX_VALUE);
+    }
+
     /** A wakeup delays the thread that causes it, so the caller causes one, and each other worker two at most. */
-    private void wakeChildren(int worker) {
-        for (int child = Math.max(1, 2 * worker); child <= Math.min(2 * worker + 1, threads.length); child++) {
+    private void wakeChildren(int worker, int taskCount) {
+        for (int child = Math.max(1, 2 * worker);
+                child <= Math.min(2 * worker + 1, Math.min(threads.length, taskCount - 1));
+                child++) {
             LockSupport.unpark(threads[child - 1]);
         }
     }
@@ -75,24 +82,33 @@ public final class ThreadedWorkerPool implements WorkerPool {
         while (true) {
             Job job = currentJob;
             if (job != null) {
-                wakeChildren(worker);
-                job.runTasks(worker, getWorkerCount());
+                wakeChildren(worker, job.claims.length());
+                job.runTasks(worker);
             }
-            waitUntil(() -> !Objects.equals(currentJob, job));
+            parkUntil(() -> !Objects.equals(currentJob, job));
+        }
+    }
+
+    private static void parkUntil(BooleanSupplier condition) {
+        pollUntil(condition, POLL_NANOS);
+        while (!condition.getAsBoolean()) {
+            LockSupport.park();
         }
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    private static void waitUntil(BooleanSupplier condition) {
+    private static void pollUntil(BooleanSupplier condition, long timeoutNanos) {
+        if (condition.getAsBoolean()) {
+            return;
+        }
         long startNanos = System.nanoTime();
-        while (!condition.getAsBoolean()) {
-            long elapsedNanos = System.nanoTime() - startNanos;
+        for (long elapsedNanos = 0;
+                elapsedNanos < timeoutNanos && !condition.getAsBoolean();
+                elapsedNanos = System.nanoTime() - startNanos) {
             if (elapsedNanos < SPIN_NANOS) {
                 Thread.onSpinWait();
-            } else if (elapsedNanos < POLL_NANOS) {
-                Thread.yield();
             } else {
-                LockSupport.park();
+                Thread.yield();
             }
         }
     }
@@ -110,11 +126,11 @@ public final class ThreadedWorkerPool implements WorkerPool {
             remainingCount = new AtomicInteger(taskCount);
         }
 
-        void runTasks(int worker, int workerCount) {
+        void runTasks(int worker) {
             int taskCount = claims.length();
-            int firstIndex = worker * Math.max(1, taskCount / workerCount);
+
             for (int step = 0; step < taskCount; step++) {
-                int index = (firstIndex + step) % taskCount;
+                int index = (worker + step) % taskCount;
                 if (claims.get(index) != 0 || !claims.compareAndSet(index, 0, 1)) {
                     continue;
                 }

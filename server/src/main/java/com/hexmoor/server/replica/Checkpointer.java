@@ -3,11 +3,11 @@ package com.hexmoor.server.replica;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
-import com.hexmoor.server.engine.state.TableScan;
 import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
@@ -111,7 +111,7 @@ final class Checkpointer {
 
     private final class Attempt {
         private final CheckpointStore.Writer writer;
-        private final TableScan scan;
+        private final AccountTable.Snapshot scan;
         private final long decidedPosition = engine.getDecidedPosition();
         private final long historyPosition;
         private final ByteWriter engineState = new ByteWriter();
@@ -130,7 +130,7 @@ final class Checkpointer {
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full);
             writer = started;
-            scan = engine.startCheckpointScan(full, started::createVisitor);
+            scan = engine.startCheckpointScan(full, started.createVisitor());
             history.sync(() -> historyDurable = true);
             idIndex.checkpoint(manifest -> idManifest = manifest);
         }
@@ -138,9 +138,9 @@ final class Checkpointer {
         long advance(long nowNanos) {
             if (!scanned) {
                 if (nowNanos >= nextStepNanos) {
-                    scanned = !writer.isBacklogged() && scan.advanceOnWorkers(runtime.getWorkers(), slotBudget);
+                    scanned = !writer.isBacklogged() && scan.advance(slotBudget);
                     writer.flush();
-                    nextStepNanos = nowNanos + TableScan.STEP_INTERVAL_NANOS;
+                    nextStepNanos = nowNanos + AccountTable.Snapshot.STEP_INTERVAL_NANOS;
                 }
                 return nextStepNanos;
             }

@@ -6,6 +6,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.replica.input.ParallelInputs;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -22,6 +23,7 @@ public final class LedgerNode implements Node {
 
     private final NodeRuntime runtime;
     private final NodeServices services;
+    private final ParallelInputs parallelInputs;
 
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
@@ -36,6 +38,7 @@ public final class LedgerNode implements Node {
     public LedgerNode(NodeRuntime runtime) {
         this.runtime = runtime;
         services = NodeServices.create(runtime);
+        parallelInputs = new ParallelInputs(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         diskReserveBytes = DiskReserve.getBytes(runtime);
         openHosts();
@@ -95,11 +98,16 @@ public final class LedgerNode implements Node {
             freeDiskBytes = runtime.getDisk().getFreeBytes();
             sendDurablePositions();
         }
+        // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
+        boolean diskLow = freeDiskBytes < diskReserveBytes;
+        boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
+        if (!diskFull) {
+            hosts.forEach(host -> parallelInputs.addRunner(host.getReplica().input));
+            parallelInputs.executeInputs(nowNanos);
+        }
         for (int index = 0; index < hosts.size(); index++) {
             RelayConnection preferredRelay = relays.chooseRelay(hosts.get(index).ledger, nowNanos);
-            // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
-            boolean diskLow = freeDiskBytes < diskReserveBytes;
-            boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
+
             deadline = Math.min(deadline, hosts.get(index).doWork(nowNanos, preferredRelay, diskLow, diskFull));
         }
         deadline = Math.min(deadline, services.transfers().doWork(nowNanos));

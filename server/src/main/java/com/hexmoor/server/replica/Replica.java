@@ -53,7 +53,7 @@ final class Replica implements ReplicaView {
     private final CheckpointStore checkpoints;
     private final History history;
     private final HistoryServer historyServer;
-    private final InputRunner input;
+    final InputRunner input;
     /** Null without an archive. */
     private final @Nullable BackupUploader backups;
     /** Null unless the cluster was restored. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.runtime;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** Fork-join parallelism for the node thread. */
@@ -9,4 +10,7 @@ public interface WorkerPool {
 
     /** Runs task once for each index in [0, taskCount), in any order and concurrently, and returns when all end. */
     void runAll(int taskCount, IntConsumer task);
+
+    /** Polls condition, which a task that has already started must make true. A task that has not may never run meanwhile. */
+    void waitUntil(BooleanSupplier condition);
 }

@@ -33,16 +33,13 @@ final class AccountSegment {
     /** The number of leading hash bits that all of this segment's accounts share. */
     final int depth;
 
-    /** The table's; see {@link AccountTable#AccountTable(int)}. */
-    final long multiplier;
-
     final long layout;
     final long[] records;
     private int accountCount;
     private long totalDisplacement;
 
-    AccountSegment(long multiplier, int depth, boolean isMixed, int slotCount) {
-        this.multiplier = multiplier;
+    AccountSegment(int depth, boolean isMixed, int slotCount) {
+
         this.depth = depth;
         this.records = new long[slotCount * RECORD_LONGS];
         this.layout = (long) (records.length - TAIL_LONGS) << LENGTH_SHIFT | (isMixed ? MIXED_FLAG : 0) | depth;
@@ -76,7 +73,7 @@ final class AccountSegment {
 
     /** Stores a record and returns its offset. */
     int add(long key, long balance, long overdraftLimit, long metadata) {
-        int offset = getHomeOffset(layout, ~key, ~key * multiplier);
+        int offset = getHomeOffset(layout, ~key, ~key * AccountTable.FIBONACCI_MULTIPLIER);
         while (records[offset] != 0) {
             if (records[offset] == key) {
                 throw new IllegalStateException("account number=" + ~key + " already exists");
@@ -103,7 +100,7 @@ final class AccountSegment {
 
     /** Returns a new segment of the accounts whose hash has the given value under mask. */
     AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
-        var target = new AccountSegment(multiplier, newDepth, isMixed, slotCount);
+        var target = new AccountSegment(newDepth, isMixed, slotCount);
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
             if (isSelected(records[offset], mask, value)) {
                 target.add(
@@ -120,6 +117,6 @@ final class AccountSegment {
     }
 
     private boolean isSelected(long key, long mask, long value) {
-        return key != 0 && ((~key * multiplier) & mask) == value;
+        return key != 0 && ((~key * AccountTable.FIBONACCI_MULTIPLIER) & mask) == value;
     }
 }

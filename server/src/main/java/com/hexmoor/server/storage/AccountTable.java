@@ -14,13 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One worker's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
+ * A ledger's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
  * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
  *
  * <p>A slot handle is a directory index in the high half and an array offset in the low half. It is valid until the
  * next {@link #insert}.
  */
-public final class AccountTable {
+public final class AccountTable extends Padded {
     // A record's metadata is (epoch of the last write << 28 | state << 24 | tag).
     private static final int STATE_SHIFT = 24;
     private static final int EPOCH_SHIFT = 28;
@@ -28,20 +28,18 @@ public final class AccountTable {
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
 
     /** 2^64 divided by the golden ratio. */
-    private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOT_COUNT = 8;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
-    private static final int HASH_INDEX = 8;
-    /** Storing the prefetched values here keeps their loads from being optimized away. */
-    private static final int PREFETCH_INDEX = HASH_INDEX + 1;
 
     private final int maxSegmentAccounts;
-    private final long multiplier;
+
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
-    /** Holds the state hash at HASH_INDEX; the padding keeps workers' hashes in separate cache lines. */
-    private final long[] paddedHash = new long[2 * HASH_INDEX];
+    private long stateHash;
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
 
     // The directory, as parallel arrays so that a lookup need not load the segment object.
     private AccountSegment[] segments = new AccountSegment[1];
@@ -53,23 +51,15 @@ public final class AccountTable {
     private long epoch;
     private long checkpointEpoch;
 
-    /**
-     * Creates a table for one of shardCount shards. A shard is a range of Fibonacci hashes, which the table stretches to
-     * all 64 bits. Consecutive numbers thus stay evenly spaced; a random choice of shard would make them collide.
-     */
-    public AccountTable(int shardCount) {
-        this(shardCount, 5600);
+    public AccountTable() {
+        this(5600);
     }
 
     /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
-    AccountTable(int shardCount, int maxSegmentAccounts) {
+    AccountTable(int maxSegmentAccounts) {
         this.maxSegmentAccounts = maxSegmentAccounts;
-        multiplier = FIBONACCI_MULTIPLIER * shardCount;
-        installSegment(0, new AccountSegment(multiplier, 0, false, MIN_SLOT_COUNT));
-    }
 
-    public static int getShard(long number, int shardCount) {
-        return (int) Math.unsignedMultiplyHigh(number * FIBONACCI_MULTIPLIER, shardCount);
+        installSegment(0, new AccountSegment(0, false, MIN_SLOT_COUNT));
     }
 
     /** Returns a well-mixed hash (the SplitMix64 finalizer). */
@@ -104,20 +94,10 @@ public final class AccountTable {
                 sum += records[offset + 2 * LINE_LONGS - 1] + records[offset + 3 * LINE_LONGS - 1];
             }
         }
-        paddedHash[PREFETCH_INDEX] = sum;
+        prefetchSum = sum;
         for (int item = start; item < limit; item++) {
             slots[item] = probeFrom(slots[item], numbers[item]);
         }
-    }
-
-    /** Loads the records of the slots in [start, limit), which may be -1. The caller must consume the result. */
-    public long loadAll(long[] slots, int start, int limit) {
-        long sum = 0;
-        for (int item = start; item < limit; item++) {
-            long slot = Math.max(slots[item], 0);
-            sum += getBalance(slot) + getTag(slot);
-        }
-        return sum;
     }
 
     /** Adds an account that must not exist, and returns its slot handle. */
@@ -126,7 +106,7 @@ public final class AccountTable {
             throw new IllegalArgumentException("account number=" + number + " is negative");
         }
         long metadata = epoch << EPOCH_SHIFT | encodeState(state);
-        long hash = number * multiplier;
+        long hash = number * FIBONACCI_MULTIPLIER;
         AccountSegment segment = segments[getDirectoryIndex(hash)];
         if (segment.isFull()) {
             growSegment(hash, segment);
@@ -136,7 +116,7 @@ public final class AccountTable {
         int index = getDirectoryIndex(hash);
         int offset = segments[index].add(~number, balance, overdraftLimit, metadata);
         accountCount++;
-        paddedHash[HASH_INDEX] += hashRecord(segmentRecords[index], offset);
+        stateHash += hashRecord(segmentRecords[index], offset);
         return (long) index << 32 | offset;
     }
 
@@ -152,11 +132,7 @@ public final class AccountTable {
             long hash = index << 1 << (63 - directoryDepth);
             installSegment(
                     hash,
-                    new AccountSegment(
-                            multiplier,
-                            directoryDepth,
-                            false,
-                            chooseSlotCount(hash, expectedCount >>> directoryDepth)));
+                    new AccountSegment(directoryDepth, false, chooseSlotCount(hash, expectedCount >>> directoryDepth)));
         }
     }
 
@@ -191,7 +167,7 @@ public final class AccountTable {
         long[] records = getRecords(slot);
         int offset = (int) slot;
         prepareWrite(records, offset);
-        paddedHash[HASH_INDEX] += amount * getBalanceWeight(records[offset + KEY]);
+        stateHash += amount * getBalanceWeight(records[offset + KEY]);
         records[offset + BALANCE] += amount;
     }
 
@@ -203,7 +179,7 @@ public final class AccountTable {
         long previousHash = hashRecord(records, offset);
         records[offset + LIMIT] = overdraftLimit;
         records[offset + METADATA] = (records[offset + METADATA] & ~encodeState(STATE_MASK)) | stateBits;
-        paddedHash[HASH_INDEX] += hashRecord(records, offset) - previousHash;
+        stateHash += hashRecord(records, offset) - previousHash;
     }
 
     public int getTag(long slot) {
@@ -226,7 +202,7 @@ public final class AccountTable {
 
     /** Returns a sum over the accounts, so the hashes of several tables add up to the hash of their union. */
     public long getHash() {
-        return paddedHash[HASH_INDEX];
+        return stateHash;
     }
 
     /** Returns the term of one account in {@link #getHash()}. */
@@ -262,7 +238,10 @@ public final class AccountTable {
     }
 
     /** A scan of the accounts as they were at its start. */
-    public final class Snapshot extends Padded {
+    public final class Snapshot {
+        /** The pause after each step of a scan, which leaves most of a single core to execution. */
+        public static final long STEP_INTERVAL_NANOS = 500_000;
+
         private final long firstVisitedEpoch;
         private final long startEpoch;
         private final AccountVisitor visitor;
@@ -304,7 +283,7 @@ public final class AccountTable {
         // Groups are taken in bit-reversed order: slot order would cluster in a table that loads the output.
         private void scanRecords(long[] records) {
             // The hardware prefetches only a sequential pass.
-            paddedHash[PREFETCH_INDEX] = CacheLines.load(records, 0, records.length);
+            prefetchSum = CacheLines.load(records, 0, records.length);
             int shift = Integer.numberOfLeadingZeros(records.length / SCAN_GROUP_LONGS | 1);
             for (int group = 0; group <= -1 >>> shift; group++) {
                 int start = (Integer.reverse(group) >>> shift) * SCAN_GROUP_LONGS;
@@ -334,7 +313,7 @@ public final class AccountTable {
     }
 
     private long getHomeSlot(long number) {
-        long hash = number * multiplier;
+        long hash = number * FIBONACCI_MULTIPLIER;
         int index = getDirectoryIndex(hash);
         return (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], number, hash);
     }
@@ -367,7 +346,7 @@ public final class AccountTable {
     }
 
     private void preserveRecord(long[] records, int offset) {
-        long prefix = (~records[offset + KEY] * multiplier) >>> (64 - MAX_DEPTH);
+        long prefix = (~records[offset + KEY] * FIBONACCI_MULTIPLIER) >>> (64 - MAX_DEPTH);
         for (int index = 0; index < activeSnapshots.size(); index++) {
             Snapshot snapshot = activeSnapshots.get(index);
             if (prefix >= snapshot.nextPrefix) {

@@ -52,7 +52,7 @@ class LedgerEngineTest {
     void appliesTheFollowingResultsToEarlierSlicesAndToTheSliceItself(String parallelThreshold, String hashRangeBits) {
         var harness =
                 new EngineHarness(Map.of("parallel_threshold", parallelThreshold, "hash_range_bits", hashRangeBits));
-        assertThat(harness.accounts.shards).hasSizeGreaterThan(1);
+
         harness.executeSlice(List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 60)));
 
         // Position 5 repeats position 3, so it reads the outcome that the same results have stored.

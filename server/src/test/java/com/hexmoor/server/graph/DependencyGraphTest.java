@@ -274,7 +274,7 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
 
     private void startAccount(Scheduling scheduling, long balance) {
         var pool = new QueuePool(scheduling, this);
-        graph = new DependencyGraph(List.of(pool), this);
+        graph = new DependencyGraph(pool, this);
         publisher = new ChainPublisher(graph);
         queue = pool.takeQueue(7, balance);
         outcomes.clear();

@@ -23,7 +23,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);
-    private final DependencyGraph graph = new DependencyGraph(List.of(pool), this);
+    private final DependencyGraph graph = new DependencyGraph(pool, this);
     private final ChainPublisher publisher = new ChainPublisher(graph);
     private final long[] balances = {100, 100};
     private final int[] tags = new int[2];
@@ -174,8 +174,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     }
 
     private long evaluateDebit(int account, long amount) {
-        return sums.evaluate(
-                tags[account], balances[account], 0, 0, amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
+        return sums.evaluate(tags[account], balances[account], amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
     }
 
     private void addPassedTransfer(long position, int account, long amount) {

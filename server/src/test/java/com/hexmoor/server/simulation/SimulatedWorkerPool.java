@@ -1,6 +1,7 @@
 package com.hexmoor.server.simulation;
 
 import com.hexmoor.server.runtime.WorkerPool;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -10,6 +11,13 @@ record SimulatedWorkerPool(int workerCount, RandomGenerator random) implements W
     @Override
     public int getWorkerCount() {
         return workerCount;
+    }
+
+    @Override
+    public void waitUntil(BooleanSupplier condition) {
+        if (!condition.getAsBoolean()) {
+            throw new IllegalStateException("a task waits for one that has not started");
+        }
     }
 
     @Override

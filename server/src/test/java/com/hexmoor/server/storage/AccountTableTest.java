@@ -38,7 +38,7 @@ class AccountTableTest {
     void matchesMapModelUnderOverlappingSnapshots(long seed) {
         var random = new Random(seed);
         long stride = STRIDES[(int) (seed % STRIDES.length)];
-        var table = new AccountTable(1 + (int) seed % 5, 4 << (seed % 6));
+        var table = new AccountTable(4 << (seed % 6));
         var model = new HashMap<Long, Account>();
         var tags = new HashMap<Long, Integer>();
         Set<Long> changed = new HashSet<>();
@@ -83,7 +83,7 @@ class AccountTableTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 10, 832_040, 1L << 32, INVERSE_STRIDE})
     void findsEveryAccountAfterManySplits(long stride) {
-        var table = new AccountTable(1);
+        var table = new AccountTable();
         for (int index = 0; index < 100_000; index++) {
             table.insert((index * stride) & Long.MAX_VALUE, index, 0, 0);
         }
@@ -100,7 +100,7 @@ class AccountTableTest {
         long[][] variants = {{1, 5, 7, 0}, {2, 5, 7, 0}, {1, 6, 7, 0}, {1, 5, 8, 0}, {1, 5, 7, 1}, {1, 5, 7, 2}};
         var hashes = new ArrayList<Long>();
         for (long[] fields : variants) {
-            var table = new AccountTable(1);
+            var table = new AccountTable();
             table.insert(fields[0], fields[1], fields[2], (int) fields[3]);
             hashes.add(table.getHash());
         }
@@ -109,7 +109,7 @@ class AccountTableTest {
 
     @Test
     void incrementOmitsAccountsMarkedCheckpointed() {
-        var table = new AccountTable(1);
+        var table = new AccountTable();
         table.insert(1, 10, 0, 0);
         table.insert(2, 20, 0, 0);
         table.markCheckpointed();
@@ -121,7 +121,7 @@ class AccountTableTest {
 
     @Test
     void snapshotDetectsCorruptRecord() {
-        var table = new AccountTable(1);
+        var table = new AccountTable();
         long slot = table.insert(1, 10, 0, 0);
         // A misaligned handle makes this overwrite the low bits of the balance without updating the hash.
         table.setTag(slot + AccountSegment.BALANCE - AccountSegment.METADATA, 11);
@@ -131,7 +131,7 @@ class AccountTableTest {
 
     @Test
     void rejectsInvalidArguments() {
-        var table = new AccountTable(1);
+        var table = new AccountTable();
         long slot = table.insert(1, 0, 0, 0);
         assertThatThrownBy(() -> table.insert(1, 0, 0, 0)).hasMessageContaining("number=1 already exists");
         assertThatThrownBy(() -> table.insert(-1, 0, 0, 0)).hasMessageContaining("number=-1");
@@ -157,7 +157,7 @@ class AccountTableTest {
     }
 
     private static long hashInRandomTables(Map<Long, Account> model, Random random) {
-        List<AccountTable> tables = List.of(new AccountTable(1), new AccountTable(1), new AccountTable(1));
+        List<AccountTable> tables = List.of(new AccountTable(), new AccountTable(), new AccountTable());
         var numbers = new ArrayList<>(model.keySet());
         Collections.shuffle(numbers, random);
         for (long number : numbers) {

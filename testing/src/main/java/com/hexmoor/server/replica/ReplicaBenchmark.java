@@ -35,6 +35,7 @@ import org.agrona.collections.LongArrayList;
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
+    private static final long ROUND_TIMEOUT_NANOS = 60_000_000_000L;
     private static final long TIME_MILLIS = 1_800_000_000_000L;
 
     private final BenchmarkRuntime runtime;
@@ -181,7 +182,11 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         finishSlice();
         finishSlice();
         long totalNanos = 0;
-        for (byte[] sliceBytes : slices) {
+        // A cold id check may outlast the input, and its operation then needs another exchange.
+        for (int index = 0;
+                index < slices.size() || (replica.engine.getUndecidedCount() > 0 && totalNanos < ROUND_TIMEOUT_NANOS);
+                index++) {
+            byte[] sliceBytes = slices.get(Math.min(index, slices.size() - 1));
             reads.drainTo(scratch.clear());
             byte[] answers = scratch.toByteArray();
             long startNanos = System.nanoTime();

@@ -27,7 +27,7 @@ public final class AccountTableBenchmark {
         int accountCount = Integer.parseInt(arguments[1]);
         LongUnaryOperator numbering = parseNumbering(arguments[2]);
         long emptyHeapBytes = measureHeapBytes();
-        var table = new AccountTable(1);
+        var table = new AccountTable();
         long startNanos = System.nanoTime();
         for (int index = 0; index < accountCount; index++) {
             table.insert(numbering.applyAsLong(index), 1_000_000, 0, 0);
@@ -58,7 +58,7 @@ public final class AccountTableBenchmark {
                 .open(DIRECTORY + "/" + runtime.getDisk().list(DIRECTORY).getLast())) {
             System.out.printf("disk: %.1f B per account%n", file.getSize() / (double) accountCount);
         }
-        var copy = new AccountTable(1);
+        var copy = new AccountTable();
         startNanos = System.nanoTime();
         new CheckpointStore(runtime, DIRECTORY).load(copy::put);
         printTime("checkpoint load", startNanos, accountCount);

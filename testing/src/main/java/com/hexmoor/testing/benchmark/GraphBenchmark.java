@@ -10,7 +10,6 @@ import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.Scheduling;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -33,7 +32,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private final QueuePool pool = new QueuePool(Scheduling.DEFERRED, this);
     private final PendingSums sums = new PendingSums(pool, this);
-    private final DependencyGraph graph = new DependencyGraph(List.of(pool), this);
+    private final DependencyGraph graph = new DependencyGraph(pool, this);
 
     /** Each account's balance and then its tag, adjacent as in the account table. */
     private final long[] records;
@@ -194,8 +193,6 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         return sums.evaluate(
                 (int) records[2 * account + 1],
                 records[2 * account],
-                0,
-                0,
                 getMinimum(amount),
                 getMaximum(amount),
                 getCode(amount));

@@ -12,31 +12,18 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
-import java.util.ArrayList;
-import java.util.List;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
-/** Turns evaluated operations into outcomes, at once or through the graph. */
+/** Turns the evaluated operations that take no fast route into outcomes, at once or through the graph. */
 public final class Decider {
     private static final long EXPIRED_READ = LegRead.encodeFailure(Outcome.EXPIRED);
 
-    final DependencyGraph graph;
-    final OutcomeRecorder recorder;
-    /** The repair time that new decisions get. */
-    private long repairNanos;
+    private final DependencyGraph graph;
+    private final OutcomeRecorder recorder;
 
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
     private final ByteReader reader = new ByteReader();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
-
-    // The entries that linkChecks will attach to their decisions.
-    private final List<Decision> unattachedDecisions = new ArrayList<>();
-    private final IntArrayList unattachedHandles = new IntArrayList();
-
-    /** The checks that linkChecks will decide, each as (handle << 1 | 1 if committed) and then its amount. */
-    private final LongArrayList decidedChecks = new LongArrayList();
 
     public Decider(DependencyGraph graph, OutcomeRecorder recorder, History history) {
         this.graph = graph;
@@ -44,13 +31,9 @@ public final class Decider {
         this.history = history;
     }
 
-    public void setRepairNanos(long newRepairNanos) {
-        repairNanos = newRepairNanos;
-    }
-
     /** Returns the outcome of an evaluated operation, if it is known or follows from this ledger's reads alone. */
     static int decideAlone(Plan plan, int operation) {
-        boolean settled = PlanResults.findTightestRead(plan, operation) != LegRead.UNSETTLED;
+        boolean settled = plan.findTightestRead(operation) != LegRead.UNSETTLED;
         // Even a known outcome must not let an update overtake an undecided one.
         if (plan.isPending[operation] || (!settled && !plan.isTransfer(operation))) {
             return Outcome.UNDECIDED;
@@ -76,95 +59,22 @@ public final class Decider {
         return plan.isKnownRejected(operation) || findFailure(plan, operation) != Decision.NO_FAILURE;
     }
 
-    /**
-     * Takes over the results of a plan, which lies in one range of the outcome hash. It touches no account or queue, so
-     * workers may change those meanwhile; {@link #linkChecks} must follow before the graph is drained.
-     *
-     * @param allEnqueued whether operations that can be decided alone have entries too
-     */
-    void decideRemaining(PlanResults planResults, boolean allEnqueued) {
-        Plan plan = planResults.plan;
-        if (plan.operationCount > 0) {
-            recorder.countOutcomes(
-                    plan.getPosition(0), planResults.committedHash, plan.operationCount - planResults.remainingCount);
-        }
-        for (int item = 0; item < planResults.remainingCount; item++) {
-            int operation = planResults.remainingOperations[item];
-            if (plan.routes[operation] == Plan.REMOTE) {
-                addPassedOperation(plan, operation);
-            } else if (plan.isRepeat[operation]) {
-                decideRepeat(plan, operation);
-            } else {
-                decideGeneral(plan, operation, allEnqueued);
-            }
-        }
-    }
-
-    /** Completes {@link #decideRemaining} with its changes to the shards' queues. */
-    void linkChecks() {
-        for (int item = 0; item < unattachedDecisions.size(); item++) {
-            graph.attach(unattachedDecisions.get(item), unattachedHandles.getInt(item));
-        }
-        for (int item = 0; item < decidedChecks.size(); item += 2) {
-            long packed = decidedChecks.getLong(item);
-            graph.decideCheck((int) (packed >> 1), decidedChecks.getLong(item + 1), (packed & 1) != 0);
-        }
-        unattachedDecisions.clear();
-        unattachedHandles.clear();
-        decidedChecks.clear();
-    }
-
-    /** Finishes what {@link ResultApplier#addResults} began. */
-    public void completeResults() {
-        recorder.storeDeferredOutcomes();
-        graph.drain();
-    }
-
     private static int findFailure(Plan plan, int operation) {
         PlanChecks checks = plan.checks;
         int failure =
                 plan.isExpired(operation) ? Decision.encodeFailure(Rank.EXPIRY, EXPIRED_READ) : Decision.NO_FAILURE;
-        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
-            int check = checks.order[index];
+        for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
             failure = Math.min(failure, Decision.encodeFailure(checks.getRank(check), checks.reads[check]));
         }
         return failure;
     }
 
-    private void addPassedOperation(Plan plan, int operation) {
-        graph.addPassedOperation(
-                plan.getPosition(operation),
-                repairNanos,
-                plan.getShape(operation),
-                plan.getIdRank(operation),
-                plan.packedParticipants[operation]);
-        PlanChecks checks = plan.checks;
-        for (int index = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); index < limit; index++) {
-            int check = checks.order[index];
-            graph.addPassedCheck(checks.getRank(check), checks.handles[check], checks.amounts[check]);
-        }
-    }
-
-    private void decideGeneral(Plan plan, int operation, boolean enqueued) {
-        int outcome = decideAlone(plan, operation);
-        if (outcome == Outcome.UNDECIDED) {
-            startDecision(plan, operation);
-            return;
-        }
-        for (int index = plan.getCheckStart(operation); enqueued && index < plan.getCheckLimit(operation); index++) {
-            int check = plan.checks.order[index];
-            decidedChecks.addLong((long) plan.checks.handles[check] << 1 | (outcome == Outcome.COMMITTED ? 1 : 0));
-            decidedChecks.addLong(plan.checks.amounts[check]);
-        }
-        finish(plan, operation, outcome);
-    }
-
     /** Starts the decision of an evaluated operation whose checks are enqueued. */
-    private void startDecision(Plan plan, int operation) {
+    void startDecision(Plan plan, int operation) {
         Decision decision = graph.createDecision(plan.getPosition(operation));
-        decision.repairNanos = repairNanos;
+        decision.repairNanos = plan.input.repairNanos;
         decision.setShape(plan.getShape(operation));
-        long tightestRead = PlanResults.findTightestRead(plan, operation);
+        long tightestRead = plan.findTightestRead(operation);
         boolean passed = !plan.isExpired(operation) && tightestRead >= 0;
         if (plan.isMultiLedger(operation)) {
             plan.wrapPayload(operation, reader).readVarint();
@@ -197,12 +107,8 @@ public final class Decider {
             decision.markPassed(Rank.ACCOUNT);
         }
         PlanChecks checks = plan.checks;
-        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
-            int check = checks.order[index];
-            if (checks.handles[check] > 0) {
-                unattachedDecisions.add(decision);
-                unattachedHandles.addInt(checks.handles[check]);
-            } else if (checks.handles[check] != PlanChecks.NO_HANDLE) {
+        for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+            if (checks.handles[check] != PlanChecks.NO_HANDLE) {
                 graph.attachCheck(decision, checks.getRank(check), checks.handles[check], checks.amounts[check]);
             }
             if (checks.reads[check] != LegRead.UNSETTLED) {
@@ -212,7 +118,7 @@ public final class Decider {
     }
 
     /** Decides an operation whose id was already claimed. It has no effect, so it blocks nothing. */
-    private void decideRepeat(Plan plan, int operation) {
+    void decideRepeat(Plan plan, int operation) {
         long position = plan.getPosition(operation);
         if (Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
             throw new CorruptDataException("position=%d has outcome=%d in a history, but reuses an id here"
@@ -223,11 +129,11 @@ public final class Decider {
             recorder.recordRepeat(position, record.position, record.timeMillis, record.outcome);
         } else {
             history.setOriginalAt(position, record.position, record.timeMillis);
-            finish(plan, operation, Outcome.getConflict(plan.isOpen(operation)));
+            finishOperation(plan, operation, Outcome.getConflict(plan.isOpen(operation)));
         }
     }
 
-    private void finish(Plan plan, int operation, int outcome) {
+    void finishOperation(Plan plan, int operation, int outcome) {
         if (!plan.input.inHistory) {
             history.setOutcome(plan.getHistorySlot(operation), outcome);
         } else if (plan.getKnownOutcome(operation) == Outcome.UNDECIDED) {

@@ -14,54 +14,35 @@ final class IdChecker extends Padded {
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
     private final RecordMatcher matcher = new RecordMatcher();
-    private final int shard;
+
     private long[] prefetchHashes = {};
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    IdChecker(IdIndex index, History history, int shard) {
+    IdChecker(IdIndex index, History history) {
         this.index = index;
         this.history = history;
-        this.shard = shard;
     }
 
-    static int getShard(long idHash, int shardCount) {
-        return IdIndex.getShard(idHash) * shardCount / IdIndex.SHARD_COUNT;
-    }
-
-    /** Claims the ids in this checker's shard of plans, and marks the operations that are repeats or pending. */
-    void claimIds(Plan... plans) {
-        prefetchIds(plans);
-        for (Plan plan : plans) {
-            long[] fields = plan.idFields;
-            int limit = plan.idRegions.getLimit(shard);
-            for (int item = plan.idRegions.getStart(shard); item < limit; item++) {
-                int operation = plan.idOperations[item];
-                long hash = plan.idHashes[item];
-                long space = fields[Plan.ID_FIELD_COUNT * item];
-                long high = fields[Plan.ID_FIELD_COUNT * item + 1];
-                long low = fields[Plan.ID_FIELD_COUNT * item + 2];
-                long result = index.claim(hash, space, high, low, plan.getPosition(operation));
-                if (result != IdIndex.FRESH) {
-                    resolveClaim(plan, operation, new IdKey(hash, space, high, low), result);
-                }
+    /** Claims plan's ids, and marks the operations that are repeats or pending. Plans must come in order. */
+    void claimIds(Plan plan) {
+        if (plan.operationCount > prefetchHashes.length) {
+            prefetchHashes = new long[plan.idHashes.length];
+        }
+        System.arraycopy(plan.idHashes, 0, prefetchHashes, 0, plan.operationCount);
+        prefetchSum += index.prefetchAll(prefetchHashes, plan.operationCount);
+        long[] fields = plan.idFields;
+        for (int operation = 0; operation < plan.operationCount; operation++) {
+            long hash = plan.idHashes[operation];
+            long space = fields[Plan.ID_FIELD_COUNT * operation];
+            long high = fields[Plan.ID_FIELD_COUNT * operation + 1];
+            long low = fields[Plan.ID_FIELD_COUNT * operation + 2];
+            long result = index.claim(hash, space, high, low, plan.getPosition(operation));
+            if (result != IdIndex.FRESH) {
+                resolveClaim(plan, operation, new IdKey(hash, space, high, low), result);
             }
         }
-    }
-
-    private void prefetchIds(Plan[] plans) {
-        int count = 0;
-        for (Plan plan : plans) {
-            int start = plan.idRegions.getStart(shard);
-            int length = plan.idRegions.getLimit(shard) - start;
-            if (count + length > prefetchHashes.length) {
-                prefetchHashes = Arrays.copyOf(prefetchHashes, 2 * (count + length));
-            }
-            System.arraycopy(plan.idHashes, start, prefetchHashes, count, length);
-            count += length;
-        }
-        prefetchSum += index.prefetchAll(prefetchHashes, count);
     }
 
     private void resolveClaim(Plan plan, int operation, IdKey key, long claimResult) {

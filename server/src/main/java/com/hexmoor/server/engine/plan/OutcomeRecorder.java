@@ -43,8 +43,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
 
     @Override
     public void onUpdateCommitted(long position, long account) {
-        history.setPreviousTermsAt(
-                position, accounts.getShard(account).getTerms(account).encode());
+        history.setPreviousTermsAt(position, accounts.getTerms(account).encode());
     }
 
     @Override

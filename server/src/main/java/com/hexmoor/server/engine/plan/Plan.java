@@ -6,17 +6,16 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.engine.state.PlanChecks;
-import com.hexmoor.server.engine.state.PlanRegions;
 import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
- * A run of consecutive operations, decoded into their checks on one ledger. One worker decodes each plan. An operation
+ * A run of consecutive operations, decoded into their checks on one ledger. One thread decodes each plan. An operation
  * is named by its index in the plan, which is its index in the input less firstIndex.
  */
 public final class Plan extends Padded {
@@ -25,10 +24,8 @@ public final class Plan extends Padded {
     static final byte DIRECT = 0;
     /** If its checks pass, it waits only for other ledgers. */
     static final byte REMOTE = 1;
-    /** The node thread decides it, whatever its checks read. */
+    /** It needs the general decision, whatever its checks read. */
     static final byte GENERAL = 2;
-    /** Like GENERAL, and it is certain to be rejected. */
-    static final byte REJECTED = 3;
 
     /** An id's space, high and low. */
     static final int ID_FIELD_COUNT = 3;
@@ -44,24 +41,22 @@ public final class Plan extends Padded {
     int operationCount;
     boolean hasOnlyTransfers;
 
-    PlanChecks checks;
+    PlanChecks checks = new PlanChecks(1);
 
-    /** Keeps the decoding worker's prefetching loads from being optimized away. */
+    /** Keeps the  prefetching loads from being optimized away. */
     long prefetchSum;
 
-    // The ids to claim, by the shard of the id index.
-    PlanRegions idRegions;
+    // The ids to claim.
     long[] idHashes = {};
     long[] idFields = {};
-    int[] idOperations = {};
 
-    /** Decoding sets a route. After that, any worker may change it to GENERAL or REJECTED. */
+    /** Decoding sets a route. The id check and execution may change it to GENERAL. */
     byte[] routes = {};
 
-    /** Whether the operation's id was already claimed; the worker that finds this also changes the route. */
+    /** Whether the operation's id was already claimed. */
     boolean[] isRepeat = {};
 
-    /** Whether the operation's id check completes later; the worker that finds this also changes the route. */
+    /** Whether the operation's id check completes later. */
     boolean[] isPending = {};
 
     // For a repeat: the position of the record that claimed the id, and whether their contents are equal.
@@ -74,20 +69,17 @@ public final class Plan extends Padded {
     final int ledger;
     private final String ledgerCode;
     private final IdKeys idKeys;
-    private Operation decoded = new Operation();
+    private final Operation decoded = new Operation();
     private int[] descriptors = {};
 
-    /** An operation's checks are those in checks.order from its element of this array to the next. */
+    /** An operation's checks are those from its element of this array to the next. */
     private int[] checkStarts = {0};
 
-    public Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys, int shardCount, int idShardCount) {
+    public Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys) {
         this.input = input;
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
-        checks = new PlanChecks(shardCount, 1);
-        idRegions = new PlanRegions(idShardCount, 1);
-        growOperations(1);
     }
 
     long getPosition(int operation) {
@@ -139,64 +131,32 @@ public final class Plan extends Padded {
         return (descriptors[operation] & OPEN_FLAG) != 0;
     }
 
+    /** Returns the smallest read that has a margin; it is negative if a check failed or is unsettled. */
+    long findTightestRead(int operation) {
+        long tightestRead = Long.MAX_VALUE;
+        for (int check = getCheckStart(operation), limit = getCheckLimit(operation); check < limit; check++) {
+            long read = checks.reads[check];
+            // Turns PASSED into Long.MAX_VALUE without a branch.
+            tightestRead = Math.min(tightestRead, read | ((read - 1) & ~read) >> 63 >>> 1);
+        }
+        return tightestRead == Long.MAX_VALUE ? LegRead.PASSED : tightestRead;
+    }
+
     /** Positions reader at the operation's principal, which its encoding follows. */
     ByteReader wrapPayload(int operation, ByteReader reader) {
         int index = firstIndex + operation;
         return reader.wrap(input.bytes, input.payloadOffsets[index], input.payloadLengths[index]);
     }
 
-    void reallocateScratch() {
-        decoded = new Operation();
-    }
-
-    /** Takes the previous round's cache lines back from the other workers, for decoding. */
-    void acquireLines() {
-        checks.acquireDecodedLines(checkStarts[operationCount]);
-        for (int shard = 0; shard < idRegions.shardCount; shard++) {
-            Arrays.fill(idHashes, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
-            Arrays.fill(
-                    idFields,
-                    ID_FIELD_COUNT * idRegions.getStart(shard),
-                    ID_FIELD_COUNT * idRegions.getLimit(shard),
-                    0);
-            Arrays.fill(idOperations, idRegions.getStart(shard), idRegions.getLimit(shard), 0);
-        }
-        Arrays.fill(routes, 0, operationCount, DIRECT);
-        Arrays.fill(packedParticipants, 0, operationCount, 0);
-        Arrays.fill(descriptors, 0, operationCount, 0);
-        Arrays.fill(checkStarts, 0, operationCount, 0);
-    }
-
-    /** Loads what claiming the ids of idShard reads. The caller must consume the result. */
-    long loadIds(int idShard) {
-        int start = idRegions.getStart(idShard);
-        int limit = idRegions.getLimit(idShard);
-        return CacheLines.load(idHashes, start, limit)
-                + CacheLines.load(idFields, ID_FIELD_COUNT * start, ID_FIELD_COUNT * limit)
-                + CacheLines.load(idOperations, start, limit)
-                + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
-    }
-
-    /** Loads what applying the checks reads of their operations. The caller must consume the result. */
-    long loadRoutes() {
-        return CacheLines.load(routes, 0, operationCount)
-                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount);
-    }
-
-    /** Loads what adding the REMOTE operations to the graph reads. The caller must consume the result. */
-    long loadRemoteOperations() {
-        long sum = CacheLines.load(routes, 0, operationCount)
-                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount)
-                + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount)
-                + CacheLines.load(packedParticipants, 0, operationCount)
+    /** Fetches, in bulk, the cache lines that another thread's decoding wrote. */
+    void prefetchDecoded() {
+        prefetchSum = checks.loadDecoded(getCheckStart(operationCount))
+                + CacheLines.load(routes, 0, operationCount)
                 + CacheLines.load(descriptors, 0, operationCount)
                 + CacheLines.load(checkStarts, 0, operationCount)
-                + CacheLines.load(checks.order, 0, checkStarts[operationCount]);
-        for (int shard = 0; shard < checks.regions.shardCount; shard++) {
-            sum += checks.loadAmounts(shard)
-                    + CacheLines.load(checks.handles, checks.regions.getStart(shard), checks.regions.getLimit(shard));
-        }
-        return sum;
+                + CacheLines.load(packedParticipants, 0, operationCount)
+                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount)
+                + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
     }
 
     void decode(int newFirstIndex, int count) {
@@ -206,7 +166,7 @@ public final class Plan extends Padded {
             growOperations(count);
         }
         while (!tryDecode()) {
-            checks = new PlanChecks(checks.regions.shardCount, 2 * checks.regions.getRegionCapacity());
+            checks = new PlanChecks(2 * checks.accounts.length);
         }
     }
 
@@ -217,11 +177,9 @@ public final class Plan extends Padded {
     }
 
     private void growOperations(int count) {
-        idRegions = new PlanRegions(idRegions.shardCount, count);
-        idHashes = new long[idRegions.getCapacity()];
-        idFields = new long[ID_FIELD_COUNT * idRegions.getCapacity()];
-        idOperations = new int[idRegions.getCapacity()];
-        int capacity = idRegions.getRegionCapacity();
+        int capacity = Integer.highestOneBit(2 * count - 1);
+        idHashes = new long[capacity];
+        idFields = new long[ID_FIELD_COUNT * capacity];
         routes = new byte[capacity];
         isRepeat = new boolean[capacity];
         isPending = new boolean[capacity];
@@ -232,31 +190,30 @@ public final class Plan extends Padded {
         checkStarts = new int[capacity + 1];
     }
 
-    /** Returns false if the checks might not fit in one region. */
+    /** Returns false if the checks might not fit . */
     private boolean tryDecode() {
         hasOnlyTransfers = true;
-        checks.regions.clear();
-        idRegions.clear();
+
         var reader = new ByteReader(input.bytes);
         int checkCount = 0;
         for (int operation = 0; operation < operationCount; operation++) {
             long principal = wrapPayload(operation, reader).readVarint();
             OperationCodec.decode(reader, decoded);
-            if (checkCount + decoded.legCount + decoded.conditionCount >= checks.regions.getRegionCapacity()) {
+            if (checkCount + decoded.legCount + decoded.conditionCount >= checks.accounts.length) {
                 return false;
             }
             long idSpace = IdKeys.getSpace(principal, decoded);
             long idLow = IdKeys.getLow(decoded);
             long idHash = idKeys.hashKey(idSpace, decoded.idHigh, idLow);
-            int idIndex = idRegions.allocateIndex(IdChecker.getShard(idHash, idRegions.shardCount));
-            idHashes[idIndex] = idHash;
-            idFields[ID_FIELD_COUNT * idIndex] = idSpace;
-            idFields[ID_FIELD_COUNT * idIndex + 1] = decoded.idHigh;
-            idFields[ID_FIELD_COUNT * idIndex + 2] = idLow;
-            idOperations[idIndex] = operation;
+
+            idHashes[operation] = idHash;
+            idFields[ID_FIELD_COUNT * operation] = idSpace;
+            idFields[ID_FIELD_COUNT * operation + 1] = decoded.idHigh;
+            idFields[ID_FIELD_COUNT * operation + 2] = idLow;
+
             describeOperation(operation);
             checkCount = switch (decoded.type) {
-                case TRANSFER -> planTransfer(operation, checkCount);
+                case TRANSFER -> planTransfer(checkCount);
                 case OPEN_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.OPEN, decoded.openingBalance);
                 case UPDATE_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.UPDATE, 0);
                 case CREATE_LEDGER -> planCreation(checkCount);
@@ -276,13 +233,13 @@ public final class Plan extends Padded {
             packedParticipants[operation] = packed;
             route = packed == Decision.NOT_PACKED ? GENERAL : REMOTE;
         }
-        // Only the node thread may store the outcome of a replayed record.
+        // A replayed record has no slot, so only the general decision can store its outcome.
         if (knownOutcome != Outcome.UNDECIDED || input.inHistory) {
             route = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
         }
         if (input.timesMillis[firstIndex + operation] * 1000 >= decoded.expiresAtMicros) {
             descriptor |= EXPIRED_FLAG;
-            route = REJECTED;
+            route = GENERAL;
         }
         descriptors[operation] = descriptor;
         routes[operation] = route;
@@ -290,16 +247,17 @@ public final class Plan extends Padded {
         isPending[operation] = false;
     }
 
-    /** Adds the checks from orderIndex on, and returns the next order index. */
-    private int planTransfer(int operation, int orderIndex) {
-        int next = orderIndex;
+    /** Adds the checks from checkIndex on, and returns the index after them. */
+    private int planTransfer(int checkIndex) {
+        int next = checkIndex;
         // Conditions come first in an account's queue, because they see the balance before the transfer.
         for (int condition = 0; condition < decoded.conditionCount; condition++) {
             if (decoded.conditionLedgers[condition] == ledger) {
                 int rank = Rank.FIRST_CONDITION + condition;
                 long account = decoded.conditionAccounts[condition];
-                int check = checks.addCheck(next++, operation, PlanChecks.CONDITION, rank, account, 0);
-                checks.setParameters(check, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
+                checks.setCheck(next, PlanChecks.CONDITION, rank, account, 0);
+                checks.setParameters(
+                        next++, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
             }
         }
         // A branch on each leg's ledger would be unpredictable.
@@ -308,39 +266,39 @@ public final class Plan extends Padded {
             localLegs |= ((decoded.legLedgers[leg] ^ ledger) - 1L) >>> 63 << leg;
         }
         for (int firstLeg = next; localLegs != 0; localLegs &= localLegs - 1) {
-            planLeg(operation, Long.numberOfTrailingZeros(localLegs), firstLeg, next++);
+            planLeg(Long.numberOfTrailingZeros(localLegs), firstLeg, next++);
         }
         return next;
     }
 
-    private void planLeg(int operation, int leg, int firstLegIndex, int orderIndex) {
+    private void planLeg(int leg, int firstLegIndex, int checkIndex) {
         long account = decoded.legAccounts[leg];
-        for (int earlier = firstLegIndex; earlier < orderIndex; earlier++) {
-            if (checks.accounts[checks.order[earlier]] == account) {
+        for (int earlier = firstLegIndex; earlier < checkIndex; earlier++) {
+            if (checks.accounts[earlier] == account) {
                 // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
-                checks.amounts[checks.order[earlier]] += decoded.legAmounts[leg];
-                checks.addCheck(orderIndex, operation, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
+                checks.amounts[earlier] += decoded.legAmounts[leg];
+                checks.setCheck(checkIndex, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
                 return;
             }
         }
-        checks.addCheck(orderIndex, operation, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
+        checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
     }
 
-    private int planAccountCheck(int operation, int orderIndex, int kind, long amount) {
+    private int planAccountCheck(int operation, int checkIndex, int kind, long amount) {
         hasOnlyTransfers = false;
         descriptors[operation] |= kind == PlanChecks.OPEN ? OPEN_FLAG : 0;
-        int check = checks.addCheck(orderIndex, operation, kind, Rank.ACCOUNT, decoded.account, amount);
-        checks.setParameters(check, decoded.overdraftLimit, decoded.state);
-        return orderIndex + 1;
+        checks.setCheck(checkIndex, kind, Rank.ACCOUNT, decoded.account, amount);
+        checks.setParameters(checkIndex, decoded.overdraftLimit, decoded.state);
+        return checkIndex + 1;
     }
 
-    private int planCreation(int orderIndex) {
+    private int planCreation(int checkIndex) {
         hasOnlyTransfers = false;
         var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
         if (!createdCode.equals(ledgerCode)) {
             throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
                     .formatted(ledger, createdCode, ledgerCode));
         }
-        return orderIndex;
+        return checkIndex;
     }
 }

@@ -1,306 +1,190 @@
 package com.hexmoor.server.engine.plan;
 
-import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.engine.state.AccountShard;
-import com.hexmoor.server.engine.state.PlanChecks;
-import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.WorkerPool;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
-import com.hexmoor.server.wire.ResultStream;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes an input on workers, with the results of {@link PlanRunner}. The input is split into rounds, and each round
- * passes four stages:
+ * Executes an input in two stages. <i>Preparing</i> parses it, decodes it into plans, writes their records and claims their
+ * ids. That depends only on the log, so workers do it ahead of <i>running</i> the plans, which one thread does in order.
  *
- * <ol>
- *   <li>Decode: each task decodes one plan and writes its records.
- *   <li>Prove: each id shard claims its ids, and each account shard tries to prove that its checks pass whichever
- *       earlier operations of the round commit.
- *   <li>Apply: each shard applies or enqueues those checks, and each plan encodes the results of its proven operations.
- *   <li>Decide: one task adds the other operations to the graph.
- * </ol>
- *
- * A step runs all stages at once, on consecutive rounds. It thus needs one barrier for each round, and a worker whose
- * shard has little work takes over other tasks.
+ * <p>The stages meet at no barrier. The running thread prepares whatever no worker has started, so it waits only for work in
+ * progress, and without workers it simply does everything.
  */
 public final class PlanPipeline {
-    /** A longer round has fewer barriers, but looser bounds, and its accounts leave the caches between the stages. */
-    private static final int MAX_PLAN_OPERATIONS = 256;
+    /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
+    private static final int MAX_PLAN_OPERATIONS = 128;
+    /** How many plans the workers may be ahead. */
+    private static final int RING_PLANS = 16;
+    /** Preparing takes about as long as running, so further workers would only wait. */
+    private static final int MAX_PREPARING_WORKERS = 2;
 
-    private static final int STAGE_COUNT = 4;
-
-    /**
-     * The collector moves the workers' scratch objects next to each other, where they share cache lines. After this many
-     * uses of a round, each worker allocates new ones in its own buffer.
-     */
-    private static final int REALLOCATION_USES = 64;
-
-    /** Consecutive operations, in one plan for each worker. */
-    private static final class Round {
-        final Plan[] plans;
-        final PlanResults[] results;
-        int firstIndex;
-        int operationCount;
-        long useCount;
-
-        Round(PlanRunner runner, Supplier<Plan> createPlan) {
-            plans = new Plan[runner.shards.length];
-            results = new PlanResults[plans.length];
-            Arrays.setAll(plans, index -> createPlan.get());
-            Arrays.setAll(results, index -> new PlanResults(plans[index], runner.history));
-        }
-
-        /** A proof assumes that no account is opened and no limit or state changes during the round. */
-        boolean isProvable() {
-            for (Plan plan : plans) {
-                if (!plan.hasOnlyTransfers) {
-                    return false;
-                }
-            }
-            return true;
-        }
-    }
-
-    private final PlanRunner runner;
-    private final WorkerPool workers;
     private final PlanInput input;
-    private final AccountShard[] shards;
+    private final PlanRunner runner;
+    private final IdChecker idChecker;
+    private final History history;
+    private final WorkerPool workers;
+    private final Supplier<Plan> createPlan;
+    private final int parallelPlanOperations;
+    private final @Nullable Plan[] ring = new Plan[RING_PLANS];
 
-    /** Up to two for each worker, because shorter tasks even out the end of a step. */
-    private final IdChecker[] idCheckers;
-
-    private final Decider decider;
-    private final int planOperationCount;
-    private final Round[] rounds = new Round[STAGE_COUNT];
-
-    /**
-     * A worker's tasks in a step, in the order in which it takes them: the short ones last, which evens out the end.
-     * Calls through a list also keep the compiler from merging them into one method that is slow to compile.
-     */
-    private final List<IntConsumer> tasks = List.of(
-            this::runDecideTask,
-            this::runShardTask,
-            this::runDecodeTask,
-            worker -> runIdTask(2 * worker),
-            worker -> runIdTask(2 * worker + 1),
-            this::runRecordTask);
-
-    // The round in each stage.
-    private @Nullable Round decoding;
-    private @Nullable Round proving;
-    private @Nullable Round applying;
-    private @Nullable Round deciding;
-    private boolean isProvable;
-
-    /** The first step has only a round to decode, so its other tasks complete the results that precede the input. */
-    private boolean isFirstStep;
-
-    /**
-     * @param createPlan creates a plan with the given number of id shards
-     * @param parallelThreshold if below the size of a plan, shortens the plans, so that small inputs fill the pipeline too
-     */
+    /** A parallelThreshold below the size of a plan shortens the workers' plans, so that small inputs fill the ring too. */
     public PlanPipeline(
+            PlanInput input,
             PlanRunner runner,
             IdIndex idIndex,
+            History history,
             WorkerPool workers,
-            IntFunction<Plan> createPlan,
+            Supplier<Plan> createPlan,
             int parallelThreshold) {
-        planOperationCount = Math.clamp(parallelThreshold, 1, MAX_PLAN_OPERATIONS);
+        this.input = input;
         this.runner = runner;
+        this.history = history;
         this.workers = workers;
-        input = runner.input;
-        shards = runner.shards;
-        decider = runner.decider;
-        idCheckers = new IdChecker[Math.min(2 * shards.length, IdIndex.SHARD_COUNT)];
-        Arrays.setAll(idCheckers, shard -> new IdChecker(idIndex, runner.history, shard));
-        Arrays.setAll(rounds, index -> new Round(runner, () -> createPlan.apply(idCheckers.length)));
+        this.createPlan = createPlan;
+        idChecker = new IdChecker(idIndex, history);
+        parallelPlanOperations = Math.min(parallelThreshold, MAX_PLAN_OPERATIONS);
     }
 
-    /** minEntryCount is the least number of decided entries that is worth another parallel pass. */
-    public void runInput(int minEntryCount) {
-        int roundCount = Math.ceilDiv(input.count, planOperationCount * shards.length);
-        decider.graph.updateReadyDecisions();
-        for (int step = 0; step < roundCount || proving != null || applying != null; step++) {
-            decoding = step < roundCount ? startRound(step, roundCount) : null;
-            isFirstStep = step == 0;
-            workers.runAll(shards.length * tasks.size(), this::runTask);
-            if (isFirstStep) {
-                decider.graph.drain();
-            }
-            advanceRounds(minEntryCount);
+    /**
+     * Executes an input, on the calling thread alone unless usesWorkers is set.
+     *
+     * @param applyResults precedes the first plan on the running thread, and must not use the history
+     * @param parseInput fills the input, concurrently with applyResults
+     */
+    public void runInput(Runnable applyResults, Runnable parseInput, boolean usesWorkers) {
+        if (usesWorkers) {
+            workers.runAll(
+                    Math.min(workers.getWorkerCount(), 1 + MAX_PREPARING_WORKERS),
+                    new Job(applyResults, parseInput)::runTask);
+            return;
         }
-        settleAppliedRounds(minEntryCount);
-        input.sharedCount = input.count;
-    }
-
-    private Round startRound(int index, long roundCount) {
-        Round round = rounds[index % STAGE_COUNT];
-        round.firstIndex = (int) ((long) input.count * index / roundCount);
-        round.operationCount = (int) (input.count * (index + 1L) / roundCount) - round.firstIndex;
-        round.useCount++;
-        return round;
-    }
-
-    private void advanceRounds(int minEntryCount) {
-        deciding = applying;
-        applying = proving;
-        proving = decoding;
-        if (applying != null && !isProvable) {
-            settleAppliedRounds(minEntryCount);
-            for (PlanResults planResults : applying.results) {
-                runner.runInOrder(planResults);
-            }
-            applying = null;
-        } else if (deciding != null && input.inHistory) {
-            // A replay stores outcomes in old records, which must not coincide with the id check's reads.
-            settleAppliedRounds(minEntryCount);
-        }
-        isProvable = proving != null && proving.isProvable();
-    }
-
-    /** A drain needs the decision of every entry. It only narrows bounds, so the proofs of the next round still hold. */
-    private void settleAppliedRounds(int minEntryCount) {
-        if (deciding != null) {
-            decideRound(deciding);
-            deciding = null;
-        }
-        decider.linkChecks();
-        decider.graph.drainOnWorkers(workers, minEntryCount);
-    }
-
-    private void runTask(int index) {
-        tasks.get(index % tasks.size()).accept(index / tasks.size());
-    }
-
-    private void runDecideTask(int worker) {
-        if (deciding != null && worker == 0) {
-            decideRound(deciding);
-        } else if (isFirstStep && worker == 0) {
-            decider.recorder.storeDeferredOutcomes();
+        applyResults.run();
+        runner.completeResults();
+        parseInput.run();
+        for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
+            Plan plan = decodePlan(0, start, MAX_PLAN_OPERATIONS);
+            idChecker.claimIds(plan);
+            runner.runPlan(plan);
         }
     }
 
-    private void runShardTask(int shard) {
-        if (isFirstStep) {
-            shards[shard].queues.resolveDecidedEntries();
+    private Plan getPlan(int planNumber) {
+        Plan plan = ring[planNumber % RING_PLANS];
+        if (plan == null) {
+            plan = createPlan.get();
+            ring[planNumber % RING_PLANS] = plan;
         }
-        if (applying != null) {
-            for (Plan plan : applying.plans) {
-                applyChecks(plan, shard);
+        return plan;
+    }
+
+    private Plan decodePlan(int planNumber, int firstIndex, int maxOperationCount) {
+        Plan plan = getPlan(planNumber);
+        plan.decode(firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
+        if (!input.inHistory) {
+            plan.writeRecords(history);
+        }
+        return plan;
+    }
+
+    /** The progress of one input. Plans are numbered from 0, and runCount <= preparedCount <= takenCount. */
+    private final class Job {
+        private final Runnable applyResults;
+        private final Runnable parseInput;
+        private final AtomicBoolean isParsingTaken = new AtomicBoolean();
+        private final AtomicInteger takenCount = new AtomicInteger();
+        private volatile boolean isParsed;
+        private volatile int preparedCount;
+        private volatile int runCount;
+        private volatile boolean hasRunningStarted;
+        private volatile boolean hasFailed;
+
+        Job(Runnable applyResults, Runnable parseInput) {
+            this.applyResults = applyResults;
+            this.parseInput = parseInput;
+        }
+
+        void runTask(int task) {
+            try {
+                if (task == 0) {
+                    runPlans();
+                } else {
+                    preparePlans();
+                }
+            } catch (RuntimeException | Error failure) {
+                hasFailed = true;
+                throw failure;
             }
         }
-        if (proving != null && isProvable) {
-            proveChecks(proving, shard);
-        }
-    }
 
-    private void runDecodeTask(int planIndex) {
-        if (decoding != null) {
-            decodePlan(decoding, planIndex);
-        }
-    }
-
-    private void runIdTask(int shard) {
-        if (proving != null && shard < idCheckers.length) {
-            for (Plan plan : proving.plans) {
-                idCheckers[shard].prefetchSum += plan.loadIds(shard);
+        private void runPlans() {
+            hasRunningStarted = true;
+            applyResults.run();
+            int planCount = countPlans();
+            if (hasFailed) {
+                return;
             }
-            idCheckers[shard].claimIds(proving.plans);
+            runner.completeResults();
+            for (int planNumber = 0; planNumber < planCount; planNumber++) {
+                if (takenCount.get() == planNumber && takenCount.compareAndSet(planNumber, planNumber + 1)) {
+                    preparePlan(planNumber);
+                }
+                if (!waitUntilPrepared(planNumber + 1)) {
+                    return;
+                }
+                Plan plan = getPlan(planNumber);
+                plan.prefetchDecoded();
+                runner.runPlan(plan);
+                runCount = planNumber + 1;
+            }
         }
-    }
 
-    private void runRecordTask(int planIndex) {
-        if (applying != null) {
-            PlanResults planResults = applying.results[planIndex];
-            planResults.prefetchSum = planResults.plan.checks.loadReads();
-            planResults.recordProven(planResults.stream);
-        }
-    }
-
-    private void decodePlan(Round round, int index) {
-        Plan plan = round.plans[index];
-        if (round.useCount % REALLOCATION_USES == 1) {
-            plan.reallocateScratch();
-            round.results[index].stream = new ResultStream();
-        }
-        int start = round.firstIndex + round.operationCount * index / round.plans.length;
-        int limit = round.firstIndex + round.operationCount * (index + 1) / round.plans.length;
-        plan.acquireLines();
-        plan.prefetchSum = input.loadOperations(start, limit);
-        runner.preparePlan(plan, start, limit - start);
-    }
-
-    private void decideRound(Round round) {
-        for (PlanResults planResults : round.results) {
-            decider.recorder.results.addAll(planResults.stream);
-            planResults.stream.clear();
-            planResults.prefetchSum = planResults.plan.loadRemoteOperations();
-            decider.decideRemaining(planResults, true);
-        }
-    }
-
-    private void proveChecks(Round round, int shardIndex) {
-        AccountShard shard = shards[shardIndex];
-        int checkCount = 0;
-        for (Plan plan : round.plans) {
-            checkCount += plan.checks.regions.getLimit(shardIndex) - plan.checks.regions.getStart(shardIndex);
-        }
-        shard.volumes.reset(checkCount);
-        for (Plan plan : round.plans) {
-            PlanChecks checks = plan.checks;
-            shard.prefetchSum = checks.acquireShardLines(shardIndex);
-            shard.findSlots(checks, shardIndex);
-            int limit = checks.regions.getLimit(shardIndex);
-            for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
-                long read = shard.evaluateWithVolumes(checks, check);
-                if (read < 0) {
-                    // If workers race, GENERAL may replace REJECTED, which only widens bounds until the drain.
-                    int operation = checks.getOperation(check);
-                    boolean rejected = read != LegRead.UNSETTLED || plan.routes[operation] == Plan.REJECTED;
-                    plan.routes[operation] = rejected ? Plan.REJECTED : Plan.GENERAL;
+        private void preparePlans() {
+            int planCount = countPlans();
+            while (true) {
+                int planNumber = takenCount.get();
+                if (planNumber >= planCount
+                        || (planNumber >= RING_PLANS && !hasRunningStarted)
+                        || !waitUntil(() -> planNumber < runCount + RING_PLANS)) {
+                    return;
+                }
+                if (takenCount.compareAndSet(planNumber, planNumber + 1)) {
+                    preparePlan(planNumber);
                 }
             }
         }
-    }
 
-    private void applyChecks(Plan plan, int shardIndex) {
-        AccountShard shard = shards[shardIndex];
-        PlanChecks checks = plan.checks;
-        int limit = checks.regions.getLimit(shardIndex);
-        shard.prefetchSum =
-                plan.loadRoutes() + shard.table.loadAll(checks.slots, checks.regions.getStart(shardIndex), limit);
-        for (int check = checks.regions.getStart(shardIndex); check < limit; check++) {
-            int operation = checks.getOperation(check);
-            byte route = plan.routes[operation];
-            if (route == Plan.DIRECT) {
-                shard.apply(checks, check);
-            } else if (route == Plan.REMOTE) {
-                shard.addPassedCheck(checks, check, plan.getPosition(operation));
-            } else if (!plan.isRepeat[operation]) {
-                runUnprovenCheck(plan, operation, check, shard);
+        /** Parses the input unless another thread does, and returns the number of its plans. */
+        private int countPlans() {
+            if (isParsingTaken.compareAndSet(false, true)) {
+                parseInput.run();
+                isParsed = true;
+            }
+            return waitUntil(() -> isParsed) ? Math.ceilDiv(input.count, parallelPlanOperations) : 0;
+        }
+
+        /** Plans are decoded concurrently, but their ids are claimed in order. */
+        private void preparePlan(int planNumber) {
+            Plan plan = decodePlan(planNumber, planNumber * parallelPlanOperations, parallelPlanOperations);
+            if (waitUntilPrepared(planNumber)) {
+                idChecker.claimIds(plan);
+                preparedCount = planNumber + 1;
             }
         }
-    }
 
-    private static void runUnprovenCheck(Plan plan, int operation, int check, AccountShard shard) {
-        PlanChecks checks = plan.checks;
-        if (checks.reads[check] == LegRead.UNSETTLED) {
-            // The queue's bounds are tighter than the proof's, because they exclude the proven transfers.
-            shard.evaluate(checks, check, 0, 0);
+        private boolean waitUntilPrepared(int planCount) {
+            return waitUntil(() -> preparedCount >= planCount);
         }
-        int knownOutcome = plan.getKnownOutcome(operation);
-        if (knownOutcome == Outcome.UNDECIDED || plan.isPending[operation]) {
-            boolean rejected = plan.routes[operation] == Plan.REJECTED || plan.isKnownRejected(operation);
-            shard.enqueue(checks, check, plan.getPosition(operation), rejected);
-        } else if (knownOutcome == Outcome.COMMITTED && !LegRead.isFailure(checks.reads[check])) {
-            // A contradiction between the two is reported when the operation is decided.
-            shard.apply(checks, check);
+
+        /** Returns false if another task has failed. */
+        private boolean waitUntil(BooleanSupplier condition) {
+            workers.waitUntil(() -> hasFailed || condition.getAsBoolean());
+            return !hasFailed;
         }
     }
 }

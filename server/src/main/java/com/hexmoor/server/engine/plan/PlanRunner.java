@@ -1,135 +1,154 @@
 package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.engine.state.AccountShard;
+import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.engine.state.OutcomeHash;
 import com.hexmoor.server.engine.state.PlanChecks;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
-import com.hexmoor.server.storage.ids.IdIndex;
 
-/** Executes an input on the node thread, operation by operation. {@link PlanPipeline} gives the same results. */
-public final class PlanRunner {
-    /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
-    private static final int PLAN_OPERATIONS = 128;
+/** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
+public final class PlanRunner extends Padded {
+    private final Accounts accounts;
+    private final DependencyGraph graph;
+    private final Decider decider;
+    private final OutcomeRecorder recorder;
+    private final History history;
 
-    final PlanInput input;
-    final History history;
-    final AccountShard[] shards;
-    final Decider decider;
+    // The run of committed single-ledger operations that is not yet published; empty while rangeFirst is 0.
+    private long rangeFirst;
+    private long rangeLast;
 
-    private final IdChecker idChecker;
-    private final PlanResults inlineResults;
-
-    /** plan must have one id shard. */
-    public PlanRunner(Plan plan, History history, IdIndex idIndex, AccountShard[] shards, Decider decider) {
-        this.input = plan.input;
-        this.history = history;
-        this.shards = shards;
+    public PlanRunner(
+            Accounts accounts, DependencyGraph graph, Decider decider, OutcomeRecorder recorder, History history) {
+        this.accounts = accounts;
+        this.graph = graph;
         this.decider = decider;
-        idChecker = new IdChecker(idIndex, history, 0);
-        inlineResults = new PlanResults(plan, history);
+        this.recorder = recorder;
+        this.history = history;
     }
 
-    public void runInput() {
-        decider.completeResults();
-        Plan plan = inlineResults.plan;
-        for (int start = 0; start < input.count; start += PLAN_OPERATIONS) {
-            preparePlan(plan, start, Math.min(PLAN_OPERATIONS, input.count - start));
-            idChecker.claimIds(plan);
-            runInOrder(inlineResults);
-        }
+    /** Finishes what {@link ResultApplier#addResults} began. */
+    public void completeResults() {
+        recorder.storeDeferredOutcomes();
+        graph.drain();
     }
 
-    /** Decodes a range of the input and writes its records. Workers may call it. */
-    void preparePlan(Plan plan, int firstIndex, int count) {
-        plan.decode(firstIndex, count);
-        if (!input.inHistory) {
-            plan.writeRecords(history);
-        }
-    }
-
-    /** Executes a prepared plan whose ids are claimed. */
-    void runInOrder(PlanResults planResults) {
-        Plan plan = planResults.plan;
-        for (int shard = 0; shard < shards.length; shard++) {
-            shards[shard].findSlots(plan.checks, shard);
-        }
+    /** plan must lie in one range of the outcome hash. */
+    void runPlan(Plan plan) {
+        accounts.findSlots(plan.checks.accounts, plan.checks.slots, plan.getCheckStart(plan.operationCount));
+        long committedHash = 0;
+        int committedCount = 0;
         for (int operation = 0; operation < plan.operationCount; operation++) {
-            if (!plan.isRepeat[operation]) {
-                runOperation(plan, operation);
+            long combinedReads = evaluateChecks(plan, operation);
+            if (combinedReads < 0 || plan.routes[operation] == Plan.GENERAL) {
+                runGeneralOperation(plan, operation);
+            } else if (plan.routes[operation] == Plan.DIRECT) {
+                commitOperation(plan, operation);
+                committedHash += OutcomeHash.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED);
+                committedCount++;
+            } else {
+                addPassedOperation(plan, operation);
             }
         }
-        planResults.recordProven(decider.recorder.results);
-        decider.decideRemaining(planResults, false);
-        decider.linkChecks();
-        decider.graph.drain();
+        publishRange(plan);
+        recorder.countOutcomes(plan.getPosition(0), committedHash, committedCount);
+        graph.drain();
     }
 
-    private void runOperation(Plan plan, int operation) {
-        PlanChecks checks = plan.checks;
-        int start = plan.getCheckStart(operation);
-        int limit = plan.getCheckLimit(operation);
+    /** Returns a negative value if a check fails or is unsettled. */
+    private long evaluateChecks(Plan plan, int operation) {
         if (!plan.hasOnlyTransfers) {
             prepareAmidAdministration(plan, operation);
         }
         long combinedReads = 0;
-        for (int index = start; index < limit; index++) {
-            int check = checks.order[index];
-            combinedReads |= getShard(checks, check).evaluate(checks, check, 0, 0);
+        for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
+            combinedReads |= accounts.evaluate(plan.checks, check);
         }
-        byte route = plan.routes[operation];
-        if (combinedReads < 0 || route >= Plan.GENERAL) {
-            runGeneralOperation(plan, operation);
-        } else if (route == Plan.DIRECT) {
-            applyOperation(plan, operation);
-        } else {
-            for (int index = start; index < limit; index++) {
-                int check = checks.order[index];
-                getShard(checks, check).addPassedCheck(checks, check, plan.getPosition(operation));
-            }
-        }
+        return combinedReads;
     }
 
     /** An open moves slots. It need not wait for its id check if the table lacks the account. */
     private void prepareAmidAdministration(Plan plan, int operation) {
         PlanChecks checks = plan.checks;
-        for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
-            int check = checks.order[index];
-            AccountShard shard = getShard(checks, check);
-            checks.slots[check] = shard.table.find(checks.accounts[check]);
+        for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+            checks.slots[check] = accounts.table.find(checks.accounts[check]);
             if (plan.isOpen(operation) && checks.slots[check] < 0) {
                 plan.isPending[operation] = false;
             }
         }
     }
 
-    private void applyOperation(Plan plan, int operation) {
-        PlanChecks checks = plan.checks;
-        for (int index = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); index < limit; index++) {
-            int check = checks.order[index];
-            if (checks.getKind(check) == PlanChecks.UPDATE) {
-                decider.recorder.onUpdateCommitted(plan.getPosition(operation), checks.accounts[check]);
-            }
-            getShard(checks, check).apply(checks, check);
+    private void commitOperation(Plan plan, int operation) {
+        applyChecks(plan, operation);
+        if (!plan.input.inHistory) {
+            history.setOutcome(plan.getHistorySlot(operation), Outcome.COMMITTED);
         }
+        long position = plan.getPosition(operation);
+        if (plan.isMultiLedger(operation)) {
+            recorder.results.addOutcome(position, Outcome.COMMITTED, 0, 0);
+        } else {
+            rangeFirst = rangeFirst == 0 ? position : rangeFirst;
+            rangeLast = position;
+        }
+    }
+
+    private void publishRange(Plan plan) {
+        if (rangeFirst != 0) {
+            recorder.results.addCommittedRange(plan.ledger, rangeFirst, rangeLast);
+            rangeFirst = 0;
+        }
+    }
+
+    private void applyChecks(Plan plan, int operation) {
+        PlanChecks checks = plan.checks;
+        for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
+            if (checks.getKind(check) == PlanChecks.UPDATE) {
+                recorder.onUpdateCommitted(plan.getPosition(operation), checks.accounts[check]);
+            }
+            accounts.apply(checks, check);
+        }
+    }
+
+    /** Adds an operation that has passed here and waits only for other ledgers. */
+    private void addPassedOperation(Plan plan, int operation) {
+        long position = plan.getPosition(operation);
+        graph.addPassedOperation(
+                position,
+                plan.input.repairNanos,
+                plan.getShape(operation),
+                plan.getIdRank(operation),
+                plan.packedParticipants[operation]);
+        PlanChecks checks = plan.checks;
+        for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
+            accounts.addPassedCheck(checks, check, position);
+            graph.addPassedCheck(checks.getRank(check), checks.handles[check], checks.amounts[check]);
+        }
+        recorder.results.addPassed(position, plan.getIdRank(operation), plan.findTightestRead(operation));
     }
 
     private void runGeneralOperation(Plan plan, int operation) {
-        plan.routes[operation] = Plan.GENERAL;
+        if (!plan.isMultiLedger(operation)) {
+            publishRange(plan);
+        }
+        if (plan.isRepeat[operation]) {
+            decider.decideRepeat(plan, operation);
+            return;
+        }
         int outcome = Decider.decideAlone(plan, operation);
-        if (outcome == Outcome.COMMITTED) {
-            applyOperation(plan, operation);
-        } else if (outcome == Outcome.UNDECIDED) {
-            PlanChecks checks = plan.checks;
+        if (outcome == Outcome.UNDECIDED) {
             // An open that waits has found its account.
             boolean rejected = plan.isOpen(operation) || Decider.isRejected(plan, operation);
-            for (int index = plan.getCheckStart(operation); index < plan.getCheckLimit(operation); index++) {
-                int check = checks.order[index];
-                getShard(checks, check).enqueue(checks, check, plan.getPosition(operation), rejected);
+            for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+                accounts.enqueue(plan.checks, check, plan.getPosition(operation), rejected);
             }
+            decider.startDecision(plan, operation);
+            return;
         }
-    }
-
-    private AccountShard getShard(PlanChecks checks, int check) {
-        return shards[checks.regions.getShard(check)];
+        if (outcome == Outcome.COMMITTED) {
+            applyChecks(plan, operation);
+        }
+        decider.finishOperation(plan, operation, outcome);
     }
 }

@@ -42,7 +42,7 @@ public final class SliceParser {
 
     /** Adds the operations before limitPosition to the empty input. It may run on a worker. */
     public void parseBefore(long limitPosition) {
-        input.acquireLines();
+
         // A reader of this thread's own shares no cache line with another thread's.
         var in = new ByteReader().wrap(input.bytes, items.getOffset(), items.getRemaining());
         long lastPosition = position;

@@ -1,5 +1,6 @@
 package com.hexmoor.server.engine.state;
 
+import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
 import org.agrona.collections.LongHashSet;
 
@@ -8,7 +9,7 @@ public final class AccountCapture {
     private static final int STEP_SLOTS = 65_536;
 
     private final Runnable onCaptured;
-    private final TableScan scan;
+    private final AccountTable.Snapshot scan;
     private boolean scanned;
     private int waitingCount;
 
@@ -17,22 +18,19 @@ public final class AccountCapture {
         var queuedAccounts = new LongHashSet();
         accounts.listQueuedAccounts().forEachOrderedLong(queuedAccounts::add);
         waitingCount = queuedAccounts.size();
-        queuedAccounts.forEachLong(account -> accounts.getShard(account)
-                .observe(
-                        account,
-                        (token, number, balance, overdraftLimit, state) -> {
-                            waitingCount--;
-                            visitor.visitAccount(number, balance, overdraftLimit, state);
-                        },
-                        0));
+        queuedAccounts.forEachLong(account -> accounts.observe(
+                account,
+                (token, number, balance, overdraftLimit, state) -> {
+                    waitingCount--;
+                    visitor.visitAccount(number, balance, overdraftLimit, state);
+                },
+                0));
 
-        scan = new TableScan(
-                accounts,
-                table -> table.startSnapshot(false, false, (number, balance, overdraftLimit, state) -> {
-                    if (!queuedAccounts.contains(number)) {
-                        visitor.visitAccount(number, balance, overdraftLimit, state);
-                    }
-                }));
+        scan = accounts.table.startSnapshot(false, false, (number, balance, overdraftLimit, state) -> {
+            if (!queuedAccounts.contains(number)) {
+                visitor.visitAccount(number, balance, overdraftLimit, state);
+            }
+        });
     }
 
     public boolean isScanning() {

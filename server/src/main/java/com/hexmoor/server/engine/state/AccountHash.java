@@ -7,7 +7,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * The exact hash of a ledger's accounts at one position, although operations before it may be undecided. It is the
- * tables' hash, with each queued account's term replaced once its queue has been decided up to that position.
+ * table's hash, with each queued account's term replaced once its queue has been decided up to that position.
  */
 public final class AccountHash implements BalanceObserver {
     private final LongConsumer onCaptured;
@@ -26,9 +26,8 @@ public final class AccountHash implements BalanceObserver {
         var hash = new AccountHash(accounts.getHash(), queuedAccounts.size(), onCaptured);
         hash.completeIfDecided();
         queuedAccounts.forEachOrderedLong(account -> {
-            AccountShard shard = accounts.getShard(account);
-            hash.sum -= shard.table.getHash(shard.table.find(account));
-            shard.observe(account, hash, 0);
+            hash.sum -= accounts.table.getHash(accounts.table.find(account));
+            accounts.observe(account, hash, 0);
         });
     }
 

@@ -1,82 +1,320 @@
 package com.hexmoor.server.engine.state;
 
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.engine.rules.AccountTerms;
+import com.hexmoor.server.engine.rules.BalanceCheck;
+import com.hexmoor.server.graph.AccountQueue;
+import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.Entry;
+import com.hexmoor.server.graph.LegRead;
+import com.hexmoor.server.graph.PendingSums;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.graph.TermsStore;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import org.agrona.collections.LongArrayList;
 
-/** A ledger's accounts, split into one shard for each worker. */
-public final class Accounts {
-    public final AccountShard[] shards;
+/**
+ * A ledger's accounts. It evaluates checks on them, and applies the effects.
+ *
+ * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as
+ * {@link TermsStore} describes.
+ */
+public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
+    public final AccountTable table;
+    public final QueuePool queues;
+    final PendingSums sums;
     public final Scheduling scheduling;
+
+    private final BalanceCheck rule = new BalanceCheck();
 
     private BigInteger restoredIssued = BigInteger.ZERO;
 
+    // The opening balances since start, as sums of their upper and lower halves, which cannot wrap.
+    private long issuedUpper;
+    private long issuedLower;
+
     public Accounts(NodeRuntime runtime) {
-        String rule = runtime.getCluster().settings().getString("scheduling", "deferred");
-        scheduling = Scheduling.valueOf(rule.toUpperCase(Locale.ROOT));
-        shards = new AccountShard[runtime.getWorkers().getWorkerCount()];
-        Arrays.setAll(shards, index -> new AccountShard(scheduling, shards.length));
+        scheduling = Scheduling.valueOf(runtime.getCluster()
+                .settings()
+                .getString("scheduling", "deferred")
+                .toUpperCase(Locale.ROOT));
+        table = new AccountTable();
+        queues = new QueuePool(scheduling, this);
+        queues.setTermsStore(this);
+        sums = new PendingSums(queues, this);
     }
 
-    public AccountShard getShard(long account) {
-        return shards[AccountTable.getShard(account, shards.length)];
+    /** Returns the sum of all opening balances. */
+    public BigInteger getIssued() {
+        return BigInteger.valueOf(issuedUpper)
+                .shiftLeft(32)
+                .add(BigInteger.valueOf(issuedLower))
+                .add(restoredIssued);
     }
 
-    public List<QueuePool> getQueuePools() {
-        return Arrays.stream(shards).map(shard -> shard.queues).toList();
+    public long getCount() {
+        return table.getAccountCount();
+    }
+
+    /** Returns the hash of the table, which is the hash of the accounts when none has a tag. */
+    public long getHash() {
+        return table.getHash();
     }
 
     /** Returns the accounts that have undecided amounts or a queue. */
     LongArrayList listQueuedAccounts() {
         var numbers = new LongArrayList();
-        for (AccountShard shard : shards) {
-            shard.sums.visitAccounts(numbers::addLong);
-        }
+        sums.visitAccounts(numbers::addLong);
         return numbers;
     }
 
-    /** Returns the hash of the tables, which is the hash of the accounts when none has a tag. */
-    public long getHash() {
-        return Arrays.stream(shards).mapToLong(shard -> shard.table.getHash()).sum();
+    /** Sizes the empty table for accountCount accounts. */
+    public void reserveCapacity(int accountCount) {
+        table.reserveCapacity(accountCount);
     }
 
-    public long getCount() {
-        long count = 0;
-        for (AccountShard shard : shards) {
-            count += shard.table.getAccountCount();
-        }
-        return count;
-    }
-
-    public BigInteger getIssued() {
-        return Arrays.stream(shards).map(AccountShard::getIssuedSinceStart).reduce(restoredIssued, BigInteger::add);
-    }
-
-    /** Declares that the restored accounts equal the last checkpoint. */
-    public void markCheckpointed() {
-        for (AccountShard shard : shards) {
-            shard.table.markCheckpointed();
-        }
+    public void restoreAccount(long account, long balance, long overdraftLimit, int state) {
+        table.put(account, balance, overdraftLimit, state);
     }
 
     public void restoreIssued(BigInteger issued) {
         restoredIssued = issued;
     }
 
-    /** Sizes the empty tables for accountCount accounts in all. */
-    public void reserveCapacity(int accountCount) {
-        for (AccountShard shard : shards) {
-            shard.table.reserveCapacity(accountCount / shards.length);
+    /** Declares that the restored accounts equal the last checkpoint. */
+    public void markCheckpointed() {
+        table.markCheckpointed();
+    }
+
+    /** Sets and returns check's read as of the last executed operation. Changes no account. */
+    public long evaluate(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        long read;
+        if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
+            rule.setForLegOnOpenAccount(table.getOverdraftLimit(slot), checks.amounts[check]);
+            read = evaluateRule(slot);
+        } else {
+            read = evaluateUncommon(checks, check);
+        }
+        checks.reads[check] = read;
+        return read;
+    }
+
+    /** Applies the effect of an evaluated check whose operation is committed. */
+    public void apply(PlanChecks checks, int check) {
+        if (checks.getKind(check) != PlanChecks.LEG) {
+            applyAdministration(checks, check);
+            return;
+        }
+        long slot = checks.slots[check];
+        AccountQueue queue = sums.findQueue(table.getTag(slot));
+        if (queue == null) {
+            table.addToBalance(slot, checks.amounts[check]);
+        } else {
+            queue.addCommitted(checks.amounts[check]);
         }
     }
 
-    public void restoreAccount(long account, long balance, long overdraftLimit, int state) {
-        getShard(account).table.put(account, balance, overdraftLimit, state);
+    /** Adds the amount of a passed check whose operation is undecided, and sets its handle. */
+    public void addPassedCheck(PlanChecks checks, int check, long position) {
+        long slot = checks.slots[check];
+        long amount = checks.amounts[check];
+        checks.handles[check] = amount == 0
+                ? PlanChecks.NO_HANDLE
+                : sums.addPassedLeg(
+                        getOrCreateTag(checks.accounts[check], slot),
+                        table.getBalance(slot),
+                        position,
+                        checks.getRank(check),
+                        amount);
+    }
+
+    /**
+     * Queues an evaluated check whose operation is undecided, unless nothing can depend on it, and sets its handle.
+     *
+     * @param rejected whether the operation is certain to be rejected, so that its amount need not widen any bounds
+     */
+    public void enqueue(PlanChecks checks, int check, long position, boolean rejected) {
+        if (checks.reads[check] == LegRead.UNSETTLED) {
+            appendUnsettled(checks, check, position, rejected ? 0 : checks.amounts[check]);
+        } else if (rejected || LegRead.isFailure(checks.reads[check])) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, Entry.SETTLED);
+        } else {
+            addPassedCheck(checks, check, position);
+        }
+    }
+
+    /** Returns the terms of an existing account, before its undecided updates. */
+    public AccountTerms getTerms(long account) {
+        long slot = table.find(account);
+        return new AccountTerms(table.getOverdraftLimit(slot), table.getState(slot));
+    }
+
+    /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
+    public void observe(long account, BalanceObserver observer, long token) {
+        long slot = table.find(account);
+        if (slot < 0) {
+            observer.onBalance(token, account, 0, 0, ResultStream.STATE_NOT_FOUND);
+        } else if (table.getTag(slot) == 0) {
+            observer.onBalance(
+                    token, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
+        } else {
+            getOrCreateQueue(account, slot)
+                    .observe(observer, token, table.getOverdraftLimit(slot), table.getState(slot));
+        }
+    }
+
+    public int countWaitingReads(long account) {
+        long slot = table.find(account);
+        AccountQueue queue = slot < 0 ? null : sums.findQueue(table.getTag(slot));
+        return queue == null ? 0 : queue.getObserverCount();
+    }
+
+    /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
+    public AccountQueue restoreQueue(long account) {
+        return sums.getOrCreateQueue(getOrCreateTag(account, table.find(account)), 0);
+    }
+
+    @Override
+    public long getBalance(long account) {
+        return table.getBalance(table.find(account));
+    }
+
+    @Override
+    public void findSlots(long[] accounts, long[] slots, int count) {
+        table.findAll(accounts, slots, 0, count);
+    }
+
+    @Override
+    public void addToBalance(long slot, long amount) {
+        table.addToBalance(slot, amount);
+    }
+
+    @Override
+    public void clearTag(long slot) {
+        table.setTag(slot, 0);
+    }
+
+    @Override
+    public void onEmpty(AccountQueue queue) {
+        long slot = table.find(queue.getAccount());
+        table.setBalance(slot, queue.getBalance());
+        table.setTag(slot, sums.releaseQueue(queue));
+    }
+
+    @Override
+    public long getOverdraftLimit(long account) {
+        return getTerms(account).overdraftLimit();
+    }
+
+    @Override
+    public int getState(long account) {
+        return getTerms(account).state();
+    }
+
+    @Override
+    public void applyUpdate(long account, long overdraftLimit, int state) {
+        AccountTerms terms = getTerms(account).applyUpdate(overdraftLimit, state);
+        table.setTerms(table.find(account), terms.overdraftLimit(), terms.state());
+    }
+
+    @Override
+    public void bindLeg(long account, long amount, Entry entry) {
+        rule.setForLeg(getOverdraftLimit(account), getState(account), amount);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    @Override
+    public void bindUpdate(long account, int newState, Entry entry) {
+        rule.setForUpdate(getState(account), newState);
+        entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    private long evaluateUncommon(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        int kind = checks.getKind(check);
+        if (kind == PlanChecks.OPEN || kind == PlanChecks.NETTED_LEG) {
+            // The id check has already rejected a second open.
+            return LegRead.PASSED;
+        }
+        if (slot < 0) {
+            return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
+        }
+        loadRule(checks, check);
+        return evaluateRule(slot);
+    }
+
+    private long evaluateRule(long slot) {
+        return sums.evaluate(table.getTag(slot), table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
+    }
+
+    private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
+        AccountQueue queue = getOrCreateQueue(checks.accounts[check], checks.slots[check]);
+        loadRule(checks, check);
+        int rank = checks.getRank(check);
+        if (checks.getKind(check) == PlanChecks.UPDATE) {
+            appendUpdate(checks, check, position, queue.hasUndecidedUpdate() ? Entry.UNBOUND : rule.code);
+        } else if (checks.getKind(check) == PlanChecks.LEG && queue.hasUndecidedUpdate()) {
+            checks.handles[check] = queue.appendUnboundLeg(position, amount, rank, checks.amounts[check]);
+        } else {
+            checks.handles[check] = queue.append(position, amount, rank, rule.code, rule.minimum, rule.maximum);
+        }
+    }
+
+    private void appendUpdate(PlanChecks checks, int check, long position, int code) {
+        checks.handles[check] = getOrCreateQueue(checks.accounts[check], checks.slots[check])
+                .appendUpdate(
+                        position,
+                        code,
+                        rule.minimum,
+                        rule.maximum,
+                        checks.getOverdraftLimit(check),
+                        checks.getState(check));
+    }
+
+    private void applyAdministration(PlanChecks checks, int check) {
+        if (checks.getKind(check) == PlanChecks.OPEN) {
+            long balance = checks.amounts[check];
+            table.insert(checks.accounts[check], balance, checks.getOverdraftLimit(check), checks.getState(check));
+            issuedUpper += balance >> 32;
+            issuedLower += balance & 0xFFFF_FFFFL;
+        } else if (checks.getKind(check) == PlanChecks.UPDATE) {
+            applyUpdate(checks.accounts[check], checks.getOverdraftLimit(check), checks.getState(check));
+        }
+    }
+
+    private int getOrCreateTag(long account, long slot) {
+        int tag = table.getTag(slot);
+        if (tag == 0) {
+            tag = sums.createTag(account);
+            table.setTag(slot, tag);
+        }
+        return tag;
+    }
+
+    private AccountQueue getOrCreateQueue(long account, long slot) {
+        return sums.getOrCreateQueue(getOrCreateTag(account, slot), table.getBalance(slot));
+    }
+
+    /** Sets rule to a check of an existing account. */
+    private void loadRule(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        switch (checks.getKind(check)) {
+            case PlanChecks.LEG ->
+                rule.setForLeg(table.getOverdraftLimit(slot), table.getState(slot), checks.amounts[check]);
+            case PlanChecks.CONDITION -> rule.setForCondition(checks.getMinimum(check), checks.getMaximum(check));
+            case PlanChecks.UPDATE -> rule.setForUpdate(table.getState(slot), checks.getState(check));
+            default -> throw new IllegalStateException("check kind=" + checks.getKind(check) + " reads no account");
+        }
     }
 }

@@ -50,6 +50,11 @@ public final class Inbox {
         return byteCount;
     }
 
+    /** Returns the size of the items without their overhead. */
+    long getPayloadBytes() {
+        return byteCount - (long) ITEM_OVERHEAD_BYTES * (scannedItems.size() + newerItems.size());
+    }
+
     public boolean isEmpty() {
         return scannedItems.isEmpty() && newerItems.isEmpty();
     }
@@ -99,6 +104,11 @@ public final class Inbox {
         byteCount += item.getByteCount() + ITEM_OVERHEAD_BYTES;
     }
 
+    @Nullable
+    Item peek() {
+        return scannedItems.isEmpty() ? newerItems.peek() : scannedItems.peek();
+    }
+
     Item remove() {
         Item item = scannedItems.isEmpty() ? newerItems.remove() : scannedItems.remove();
         byteCount -= item.getByteCount() + ITEM_OVERHEAD_BYTES;
@@ -107,8 +117,7 @@ public final class Inbox {
 
     /** Removes and returns the results at the head. Returns an empty reader if the head is another item or absent. */
     ByteReader pollResults() {
-        Item head = scannedItems.isEmpty() ? newerItems.peek() : scannedItems.peek();
-        return head instanceof ResultsItem ? ((ResultsItem) remove()).results() : new ByteReader();
+        return peek() instanceof ResultsItem ? ((ResultsItem) remove()).results() : new ByteReader();
     }
 
     /**

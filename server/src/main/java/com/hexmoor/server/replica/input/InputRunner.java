@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.Version1History;
@@ -30,6 +31,10 @@ public final class InputRunner {
     private final int maxUnsettledPerAccount;
     private final HeapBudget.Share memory;
     private boolean isReplayingOwnHistory = true;
+    /** The input executed since the last {@link #doWork}. */
+    private int turnBytes;
+
+    private @Nullable CorruptDataException workerFailure;
 
     /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
     private @Nullable Version1History migratedHistory;
@@ -73,12 +78,16 @@ public final class InputRunner {
 
     /** Returns a deadline. diskFull stops the input, but not the answers to earlier balance reads. */
     public long doWork(long nowNanos, boolean diskFull) {
+        if (workerFailure != null) {
+            throw workerFailure;
+        }
         if (idIndex.deliverChecks(engine.getIdCheckListener()) > 0) {
             // Their outcomes narrow the bounds that the next input sees.
             engine.doWork(nowNanos);
         }
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
         balances.doWork();
+        turnBytes = 0;
         return deadline;
     }
 
@@ -98,25 +107,51 @@ public final class InputRunner {
                 memory.getFreeAccountCount());
     }
 
+    /** Returns about how much input {@link #executeOnWorker} would execute. */
+    long getReadyBytes() {
+        return isReplaying() ? 0 : Math.min(inbox.getPayloadBytes(), TURN_BYTES);
+    }
+
+    /** Does the part of this turn's execution that needs no node thread. {@link #doWork} must follow. */
+    void executeOnWorker(long nowNanos) {
+        try {
+            while (turnBytes < TURN_BYTES && canExecuteOnWorker(inbox.peek()) && !isBlocked()) {
+                turnBytes += executeItem(nowNanos, false);
+            }
+        } catch (CorruptDataException failure) {
+            workerFailure = failure;
+        }
+    }
+
+    private boolean canExecuteOnWorker(Inbox.@Nullable Item item) {
+        return switch (item) {
+            case null -> false;
+            case Inbox.HistoryItem _ -> false;
+            case Inbox.SliceItem slice -> !engine.crossesBoundary(slice.end());
+            case Inbox.ResultsItem _, Inbox.BalancesItem _ -> true;
+        };
+    }
+
+    /** The cap on undecided operations cannot deadlock: every participant has executed the oldest one. */
+    private boolean isBlocked() {
+        return idIndex.isBacklogged() || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes() || isAboveCap();
+    }
+
     private long executeInput(long nowNanos, boolean diskFull) {
-        for (int executedBytes = 0; isReplaying() || !inbox.isEmpty(); ) {
+        while (isReplaying() || !inbox.isEmpty()) {
             // The results that would lift the cap may wait behind slices.
             ByteReader earlyResults = isAboveCap() ? inbox.takeEarlyResults() : null;
             if (earlyResults != null) {
                 engine.applyResults(earlyResults);
                 continue;
             }
-            // The cap on undecided operations cannot deadlock: every participant has executed the oldest one.
-            if (diskFull
-                    || idIndex.isBacklogged()
-                    || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
-                    || isAboveCap()) {
+            if (diskFull || isBlocked()) {
                 return nowNanos + BLOCKED_INTERVAL_NANOS;
             }
-            if (executedBytes >= TURN_BYTES) {
+            if (turnBytes >= TURN_BYTES) {
                 return nowNanos;
             }
-            executedBytes += isReplaying() ? replayHistory() : executeItem(nowNanos);
+            turnBytes += isReplaying() ? replayHistory() : executeItem(nowNanos, true);
         }
         return Long.MAX_VALUE;
     }
@@ -139,13 +174,13 @@ public final class InputRunner {
         return records.length;
     }
 
-    private int executeItem(long nowNanos) {
+    private int executeItem(long nowNanos, boolean mayUseWorkers) {
         Inbox.Item item = inbox.remove();
         switch (item) {
             case Inbox.SliceItem slice -> {
                 long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
                 ByteReader results = inbox.pollResults();
-                engine.executeSlice(slice.items(), slice.end(), results, repairNanos);
+                engine.executeSlice(slice.items(), slice.end(), results, repairNanos, mayUseWorkers);
                 return slice.getByteCount() + results.getRemaining();
             }
             case Inbox.HistoryItem records -> {
