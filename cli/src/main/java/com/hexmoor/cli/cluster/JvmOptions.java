@@ -4,6 +4,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.process.HeapPrefaulter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
 /** Chooses a node's JVM options from its role and from the nodes that share its machine; see journal/jvm-settings.md. */
 final class JvmOptions {
     private static final long MEBIBYTE = 1 << 20;
+    private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
     /** A sequencer, relay or gateway counts like a replica with this share of all traffic. */
     private static final double INFRASTRUCTURE_WEIGHT = 0.2;
@@ -41,13 +43,16 @@ final class JvmOptions {
         double share = estimateWeight(node) / totalWeight;
         boolean isDedicated = share > 0.999;
         long heapMebibytes = cluster.settings().getLong("heap_mebibytes", selectHeapBytes(node, share) / MEBIBYTE);
+        // A local cluster shares its machine with other programs, and a heap above the node's share is only a limit.
+        boolean reservesHeap =
+                isDedicated || (!node.isLoopback() && heapMebibytes * MEBIBYTE <= 0.75 * memoryBytes * share);
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters live in a mapped file, so a busy disk can stall a safepoint.
                 "-XX:-UsePerfData"));
-        options.addAll(selectCollector(node, heapMebibytes, isDedicated));
-        if (System.getProperty("os.name").equals("Linux")) {
+        options.addAll(selectCollector(node, heapMebibytes, reservesHeap));
+        if (IS_LINUX) {
             options.add("-XX:+UseTransparentHugePages");
         }
         if (!isDedicated) {
@@ -56,16 +61,16 @@ final class JvmOptions {
         return options;
     }
 
-    private List<String> selectCollector(NodeConfig node, long heapMebibytes, boolean isDedicated) {
+    private List<String> selectCollector(NodeConfig node, long heapMebibytes, boolean reservesHeap) {
         if (!node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1) {
             // Every client sees a pause of a gateway or of the leader. The first touch of a page is a pause too.
-            long workingMebibytes = Math.min(heapMebibytes, isDedicated ? 1024 : 256);
+            long workingMebibytes = Math.min(heapMebibytes, reservesHeap ? 1024 : 256);
             return List.of(
                     "-XX:+UseZGC",
                     "-Xms" + workingMebibytes + "m",
                     // A collection starts near this size, and allocates beyond it while it runs.
                     "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m",
-                    isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+                    reservesHeap ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
         }
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
         long youngMebibytes = Math.clamp(heapMebibytes / 16, 16, 256);
@@ -73,9 +78,8 @@ final class JvmOptions {
                 "-XX:+UseSerialGC",
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
                 "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
-                "-Xms" + (isDedicated ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
-                // Otherwise a collection that copies into untouched pages takes 100 to 300 ms on a virtual machine.
-                isDedicated ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+                "-Xms" + (reservesHeap ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
+                "-D" + HeapPrefaulter.PROPERTY + "=" + (reservesHeap && IS_LINUX),
                 "-Xmn" + youngMebibytes + "m",
                 // Garbage fills whatever is committed, so the default of 40 lets a node grow to 1.7 times its data.
                 "-XX:MinHeapFreeRatio=15",

@@ -6,6 +6,7 @@ import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.ClusterValidator;
 import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.SyncFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,6 +62,7 @@ public final class NodeMain {
         String level = cluster.settings().getString("log_level", "info");
         var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
+        HeapPrefaulter.startIfEnabled();
         var process = new NodeProcess(
                 files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
         process.start(NodeFactory::createNode);

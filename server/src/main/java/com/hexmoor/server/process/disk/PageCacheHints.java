@@ -1,5 +1,6 @@
 package com.hexmoor.server.process.disk;
 
+import static com.hexmoor.server.process.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -32,12 +33,6 @@ final class PageCacheHints {
         static final MethodHandle SYNC_FILE_RANGE = linkFunction(
                 "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-
-        @SuppressWarnings("restricted")
-        private static MethodHandle linkFunction(String name, FunctionDescriptor type, Linker.Option... options) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
-        }
     }
 
     /** Negative if the file could not be opened. */
