@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Request;
@@ -64,7 +65,7 @@ final class AdmissionControl {
                 ErrorCode.SEQUENCER_UNAVAILABLE,
                 "the sequencer leader takes no work; see its status");
         noRelay = createCause("no_relay", ErrorCode.LEDGER_UNAVAILABLE, "the gateway reaches no relay");
-        shuttingDown = createCause("shutdown", ErrorCode.OVERLOADED, "the gateway is shutting down");
+        shuttingDown = createCause("shutdown", ErrorCode.OVERLOADED, Reply.Failure.SHUTTING_DOWN.message());
         sequencerBacklogged = createCause(
                         "sequencer_backlog",
                         ErrorCode.OVERLOADED,

@@ -89,12 +89,12 @@ final class BalanceReads {
     private int preferredZone;
     private long preferenceEndNanos;
 
-    BalanceReads(NodeRuntime runtime, GatewaySettings settings, RelayViews relayViews, Timers timers) {
+    BalanceReads(NodeRuntime runtime, GatewaySettings settings, RelayViews relayViews, Timers timers, TickIntervals ticks) {
         this.runtime = runtime;
         this.settings = settings;
         this.relayViews = relayViews;
         this.timers = timers;
-        tick = new Tick(settings.tickNanos(), this::sendAttempts);
+        tick = new Tick(ticks::getClusterNanos, this::sendAttempts);
         runtime.registerMetric("hexmoor_gateway_read_hedges_total", "Balance reads repeated", () -> hedgeCount);
     }
 

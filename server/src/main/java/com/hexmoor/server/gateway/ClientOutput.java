@@ -28,14 +28,14 @@ final class ClientOutput {
     private final ByteWriter out = new ByteWriter();
     private final ByteReader pendingReplies = new ByteReader();
 
-    ClientOutput(NodeRuntime runtime, GatewaySettings settings, Timers timers) {
+    ClientOutput(NodeRuntime runtime, GatewaySettings settings, Timers timers, TickIntervals ticks) {
         this.runtime = runtime;
         this.settings = settings;
         this.timers = timers;
         metrics = new GatewayMetrics(runtime);
         sender = new BoundedSender(runtime, settings, metrics);
         replyDurations = Histogram.forStage(runtime, "reply");
-        flushes = new FlushScheduler(settings.tickNanos(), this::flushOutput);
+        flushes = new FlushScheduler(ticks::getClientNanos, this::flushOutput);
     }
 
     void addOutcome(ClientConnection connection, long operationNumber, int outcome, long position, long timeMillis) {

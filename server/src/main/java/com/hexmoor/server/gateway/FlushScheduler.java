@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,7 +14,7 @@ final class FlushScheduler {
     private static final long MAX_HOLD_NANOS = 8_000_000;
     private static final long PERIOD_NANOS = 1_000_000_000;
 
-    private final long tickNanos;
+    private final LongSupplier tickNanos;
     private final Consumer<ClientConnection> flush;
     private final Tick tick;
     private final List<ClientConnection> scheduled = new ArrayList<>();
@@ -25,7 +26,7 @@ final class FlushScheduler {
     private long periodStartNanos = 1;
     private long holdNanos;
 
-    FlushScheduler(long tickNanos, Consumer<ClientConnection> flush) {
+    FlushScheduler(LongSupplier tickNanos, Consumer<ClientConnection> flush) {
         this.tickNanos = tickNanos;
         this.flush = flush;
         tick = new Tick(tickNanos, () -> scheduled.removeIf(this::flushUnlessHeld));
@@ -44,7 +45,7 @@ final class FlushScheduler {
         nowNanos = currentNanos;
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
             holdNanos = Math.min(activeCount * HOLD_NANOS_PER_CONNECTION, MAX_HOLD_NANOS);
-            holdNanos = holdNanos > tickNanos ? holdNanos : 0;
+            holdNanos = holdNanos > tickNanos.getAsLong() ? holdNanos : 0;
             periodStartNanos = nowNanos;
             activeCount = 0;
         }

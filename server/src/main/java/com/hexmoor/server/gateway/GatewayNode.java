@@ -38,6 +38,7 @@ public final class GatewayNode implements Node {
     private final SubmissionHandler submissions;
     private final SubmissionQueues queues;
     private final TokenLease tokenLease;
+private final SlownessDetector slowness;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final QueryService queryService;
@@ -55,13 +56,15 @@ public final class GatewayNode implements Node {
         relayViews = new RelayViews(runtime, peerLinks, session);
         var window = new AdmissionWindow(runtime, settings);
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
-        output = new ClientOutput(runtime, settings, timers);
+        var ticks = new TickIntervals(runtime, settings, window);
+output = new ClientOutput(runtime, settings, timers, ticks);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
-        submissions = new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, output);
+        submissions = new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, output, ticks);
         queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         tokenLease = new TokenLease(runtime, settings, sequencer);
-        positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
-        balanceReads = new BalanceReads(runtime, settings, relayViews, timers);
+        slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
+positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
+        balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
         queryService = new QueryService(runtime, relayViews::getMergedHealth);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
@@ -116,7 +119,8 @@ public final class GatewayNode implements Node {
     public long doWork(long nowNanos) {
         timers.runExpired(nowNanos);
         tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
-        admission.applyReports();
+        slowness.doWork(nowNanos);
+admission.applyReports();
         long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
         admission.doWork(nowNanos);
         refuseHeldOperations();
@@ -139,7 +143,9 @@ public final class GatewayNode implements Node {
             problems.add("waiting for a sequencer leader");
         } else if (sequencer.getTokenTable() == null) {
             problems.add("waiting for the token table from the sequencer leader");
-        }
+} else if (slowness.isSlow(runtime.getNanoTime())) {
+problems.add(SlownessDetector.PROBLEM);
+}
         if (relayViews.getLastReportNanos() == 0 || admission.isRelayOutage()) {
             problems.add("waiting for a health report from any relay");
         }

@@ -8,7 +8,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
 /**
  * A gateway's tunable values.
  *
- * @param tickNanos the interval at which chunks, result frames and balance reads are sent under load
+ * @param fixedTickNanos the interval of chunks, result frames and balance reads; if negative, it adapts
  * @param outageHoldNanos how long operations are held while no leader takes chunks, or no relay reports
  * @param tokenLeaseNanos how long reads rely on a token table that no sequencer confirms
  * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
@@ -25,7 +25,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
  * @param maxBufferedBytes the limit on all clients' unread output, and on input that awaits authentication
  */
 record GatewaySettings(
-        long tickNanos,
+        long fixedTickNanos,
         int maxChunkBytes,
         long outageHoldNanos,
         long tokenLeaseNanos,
@@ -51,7 +51,7 @@ record GatewaySettings(
         long memoryBytes = Math.max(runtime.getMemoryBytes(), MIN_SIZING_BYTES);
         int gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
         return new GatewaySettings(
-                settings.getLong("gateway_tick_micros", Math.max(1000, 300 * gatewayCount)) * 1000,
+                settings.getLong("gateway_tick_micros", -1) * 1000,
                 Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
                 settings.getLong("gateway_outage_hold_millis", 2000) * NANOS_PER_MILLI,
                 settings.getLong("gateway_token_lease_millis", 60_000) * NANOS_PER_MILLI,

@@ -57,7 +57,7 @@ final class SubmissionHandler {
             AdmissionControl admission,
             AdmissionWindow window,
             OutcomeTracker tracker,
-            ClientOutput output) {
+            ClientOutput output, TickIntervals ticks) {
         this.runtime = runtime;
         this.sequencer = sequencer;
         this.admission = admission;
@@ -66,7 +66,7 @@ final class SubmissionHandler {
         this.output = output;
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
-        tick = new Tick(settings.tickNanos(), this::appendChunk);
+        tick = new Tick(ticks::getClusterNanos, this::appendChunk);
         fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
     }
 

@@ -1,12 +1,13 @@
 package com.hexmoor.server.gateway;
 
+import java.util.function.LongSupplier;
 /** Coalesces output: it is flushed at once after an idle interval, and otherwise once per interval. */
 final class Tick {
-    private final long intervalNanos;
+    private final LongSupplier intervalNanos;
     private final Runnable flush;
     private long nextFlushNanos;
 
-    Tick(long intervalNanos, Runnable flush) {
+    Tick(LongSupplier intervalNanos, Runnable flush) {
         this.intervalNanos = intervalNanos;
         this.flush = flush;
     }
@@ -19,7 +20,7 @@ final class Tick {
         if (nowNanos < nextFlushNanos) {
             return nextFlushNanos;
         }
-        nextFlushNanos = nowNanos + intervalNanos;
+        nextFlushNanos = nowNanos + intervalNanos.getAsLong();
         flush.run();
         return Long.MAX_VALUE;
     }

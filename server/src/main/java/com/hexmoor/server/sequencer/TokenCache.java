@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * change; followers answer periodic checks, so a revocation also reaches a gateway that is cut off from the leader.
  */
 final class TokenCache {
-    private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
+    /** The answers also show a gateway whether it is slow, for which it needs several a second. */
+private static final long CHECK_INTERVAL_NANOS = 200_000_000;
 
     /** A time before any bound on the table's age, whose subtraction cannot overflow. */
     private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;

@@ -278,8 +278,8 @@ class AdmissionControlTest {
         }
         client.waitForAllResults();
 
-        assertThat(fixture.relays.getFirst().chunkCount).isBetween(50L, 110L);
-        assertThat(client.resultFrameCount).isLessThan(120);
+        assertThat(fixture.relays.getFirst().chunkCount).isBetween(50L, 260L);
+        assertThat(client.resultFrameCount).isLessThan(410);
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_latency_seconds_count"))
                 .isEqualTo(2000);
     }

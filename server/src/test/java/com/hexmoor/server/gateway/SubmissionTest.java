@@ -1,5 +1,8 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedProcess;
 import static com.hexmoor.server.gateway.Operations.EUR;
 import static com.hexmoor.server.gateway.Operations.GBP;
 import static com.hexmoor.server.gateway.Operations.USD;
@@ -197,7 +200,30 @@ class SubmissionTest {
         client.waitUntil(() -> gateway.getProcess() == null);
     }
 
-    private void blockRelayOutput() {
+    @Test
+void gatewayIsNotReadyWhileItsPacketsAreDelayed() {
+int gatewayIndex = fixture.getGateway(0).getSelf().index();
+fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 100 * Scheduler.MILLISECOND);
+fixture.runForMillis(1200);
+
+assertThat(fixture.getGateway(0).getNode().getStatus().ready()).isFalse();
+assertThat(fixture.getGateway(1).getNode().getStatus().ready()).isTrue();
+fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 0);
+client.waitUntil(() -> fixture.getGateway(0).getNode().getStatus().ready());
+}
+
+@Test
+void openConnectionLearnsOfAnAddedLedger() {
+int added = Operations.LEDGERS.size();
+assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isEqualTo(ErrorCode.UNKNOWN_LEDGER);
+
+SimulatedProcess gateway = fixture.getGateway(0);
+gateway.adoptLayout(LayoutChanges.addLedger(gateway.getCluster().layout(), "CHF", List.of()));
+client.waitUntil(() -> client.welcome.ledgers().contains("CHF"));
+assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isNotEqualTo(ErrorCode.UNKNOWN_LEDGER);
+}
+
+private void blockRelayOutput() {
         for (SimulatedMachine relay : fixture.findMachines(Role.RELAY)) {
             fixture.cluster
                     .getNetwork()

@@ -1,0 +1,36 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.config.Role;
+/**
+ * Chooses how long output is coalesced: for a small share of the present latency. That is short on an idle cluster, and
+ * grows when the machines run out of CPU, much of which goes to messages. See journal/gateway-ticks.md.
+ */
+final class TickIntervals {
+    private static final int LATENCY_DIVISOR = 12;
+    private static final long MIN_NANOS = 250_000;
+    private static final long MAX_NANOS = 4_000_000;
+
+    /** Bounds the message rate of the leader and of each relay, which hear from every gateway. */
+    private static final long MIN_NANOS_PER_GATEWAY = 200_000;
+
+    private final AdmissionWindow window;
+    private final long fixedNanos;
+    private final long minClusterNanos;
+
+    TickIntervals(NodeRuntime runtime, GatewaySettings settings, AdmissionWindow window) {
+        this.window = window;
+        fixedNanos = settings.fixedTickNanos();
+        minClusterNanos = MIN_NANOS_PER_GATEWAY * runtime.getCluster().findNodes(Role.GATEWAY).size();
+    }
+
+    /** Returns the interval of chunks and of balance reads. */
+    long getClusterNanos() {
+        return fixedNanos >= 0 ? fixedNanos : Math.max(minClusterNanos, getClientNanos());
+    }
+
+    /** Returns the interval of results and replies. */
+    long getClientNanos() {
+        return fixedNanos >= 0 ? fixedNanos : Math.clamp(window.getMeanLatencyNanos() / LATENCY_DIVISOR, MIN_NANOS, MAX_NANOS);
+    }
+}
