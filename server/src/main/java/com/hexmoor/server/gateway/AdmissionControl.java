@@ -302,8 +302,8 @@ final class AdmissionControl {
 
     /** Refuses only what would wait; a credit may be what settles the waiting checks. */
     private @Nullable RefusalCause checkSaturation(Operation operation) {
-        if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesCheck(operation.account)) {
-            return gates[operation.ledger].saturated;
+        if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesUpdate(operation.account)) {
+return gates[operation.ledger].saturatedForUpdates;
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             LedgerGate gate = gates[operation.legLedgers[leg]];

@@ -11,7 +11,8 @@ final class LedgerGate {
     final RefusalCause backlogged;
     final RefusalCause lagging;
     final RefusalCause saturated;
-    final RefusalCause full;
+    final RefusalCause saturatedForUpdates;
+final RefusalCause full;
 
     boolean isAvailable = true;
     int backlogMillis;
@@ -58,7 +59,9 @@ final class LedgerGate {
                 subject + " has too many checks that wait for undecided transfers",
                 RefusalCause.NO_FENCE,
                 labels);
-        full = new RefusalCause(
+        // No operation may overtake an update, such as a freeze, so this one does set a fence.
+saturatedForUpdates = new RefusalCause(runtime, "waiting_updates", ErrorCode.OVERLOADED, saturated.failure.message(), ledger, labels);
+full = new RefusalCause(
                 runtime,
                 "account_capacity",
                 ErrorCode.FORBIDDEN,
@@ -88,12 +91,16 @@ final class LedgerGate {
         return isSaturated || saturatedAccounts.length > 0;
     }
 
-    /** Returns whether a debit, a condition or an update of account is refused. */
+    /** Returns whether a debit or a condition of account is refused. */
     boolean refusesCheck(long account) {
         return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
     }
 
-    /** Credits wait only behind an undecided close, which the complement of the account's number reports. */
+    boolean refusesUpdate(long account) {
+return isSaturated || refusesCredit(account);
+}
+
+/** Credits wait only behind an undecided close, which the complement of the account's number reports. */
     boolean refusesCredit(long account) {
         return Arrays.binarySearch(saturatedAccounts, ~account) >= 0;
     }

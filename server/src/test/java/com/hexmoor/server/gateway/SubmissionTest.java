@@ -218,7 +218,7 @@ int added = Operations.LEDGERS.size();
 assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isEqualTo(ErrorCode.UNKNOWN_LEDGER);
 
 SimulatedProcess gateway = fixture.getGateway(0);
-gateway.adoptLayout(LayoutChanges.addLedger(gateway.getCluster().layout(), "CHF", List.of()));
+gateway.execute(() -> gateway.adoptLayout(LayoutChanges.addLedger(gateway.getCluster().layout(), "CHF", List.of())));
 client.waitUntil(() -> client.welcome.ledgers().contains("CHF"));
 assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isNotEqualTo(ErrorCode.UNKNOWN_LEDGER);
 }
