@@ -1,8 +1,8 @@
 package com.hexmoor.server.gateway;
 
-import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -192,7 +192,7 @@ final class AdmissionControl {
                 causes.add(gate.unavailable);
             } else if (gate.hasSaturation()) {
                 causes.add(gate.saturated);
-            } else if (gate.lagFactor == 0) {
+            } else if (gate.isLagExcessive) {
                 causes.add(gate.lagging);
             } else if (gate.load.freeAccountCount() <= 0) {
                 causes.add(gate.full);
@@ -258,13 +258,15 @@ final class AdmissionControl {
         if (isRelayOutage()) {
             return noRelay;
         }
+        RefusalCause cause = null;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
             if (!gate.isAvailable) {
                 return gate.unavailable;
             }
+            cause = gate.isLagExcessive ? gate.lagging : cause;
         }
-        return null;
+        return cause;
     }
 
     /** A principal may take half of what the others leave. */
@@ -291,9 +293,7 @@ final class AdmissionControl {
         if (cause != null) {
             return cause;
         }
-        if (tightest.lagFactor == 0) {
-            return tightest.lagging;
-        }
+
         if (!window.hasRoom(principal, tightest.costLimit)) {
             return isSequencerSlow ? sequencerBacklogged : tightest.backlogged;
         }
@@ -303,7 +303,7 @@ final class AdmissionControl {
     /** Refuses only what would wait; a credit may be what settles the waiting checks. */
     private @Nullable RefusalCause checkSaturation(Operation operation) {
         if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesUpdate(operation.account)) {
-return gates[operation.ledger].saturatedForUpdates;
+            return gates[operation.ledger].saturatedForUpdates;
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             LedgerGate gate = gates[operation.legLedgers[leg]];

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
  * cluster without waiting for a report. See journal/admission-control.md.
  */
 final class AdmissionWindow {
-    /** The lag of a ledger's second replica at which the window is closed. */
+    /** The lag of a ledger's second replica at which only the principals' reserve remains of the window. */
     static final int MAX_LAG_MILLIS = 2000;
 
     /** The fastest replica frees the window, so above this lag of the second one the window shrinks to its pace. */
@@ -56,8 +56,8 @@ final class AdmissionWindow {
 
     AdmissionWindow(NodeRuntime runtime, GatewaySettings settings) {
         targetDelayMillis = settings.targetDelayMillis();
-        // An operation of a mix with some FX costs up to 4.
-        burstCost = 4.0 * settings.minOperationsInFlight();
+        // A two-leg transfer costs 2.
+        burstCost = 2.0 * settings.minOperationsInFlight();
         initialCost = Math.max(1, burstCost / 8);
         minCost = initialCost;
         // A window that changes faster than the reports arrive oscillates.
@@ -94,9 +94,10 @@ final class AdmissionWindow {
         return Math.clamp(adjustedCost, floorCost, maxCost);
     }
 
-    /** Returns whether the window has room, or principal holds less than an equal share of it. */
+    /** Returns whether the window has room, or principal holds less than an equal share of it or of a small reserve. */
     boolean hasRoom(PrincipalUsage principal, double limit) {
-        return costInFlight < limit || (double) principal.costInFlight * activePrincipalCount < limit;
+        return costInFlight < limit
+                || (double) principal.costInFlight * activePrincipalCount < Math.max(limit, initialCost / 8);
     }
 
     /** Returns the recent mean time from admission to outcome, by Little's law; 0 before any outcome. */
@@ -139,7 +140,7 @@ final class AdmissionWindow {
         completedCost = 0;
         // On a very slow cluster even the initial window is a long backlog. It changes by up to a factor of e a second.
         double growthPerSecond = Math.max(-1, 1 - maxBacklogMillis / (2.0 * targetDelayMillis));
-        minCost = Math.clamp(minCost * (1 + growthPerSecond * elapsedMillis / 1000), initialCost / 16, initialCost);
+        minCost = Math.clamp(minCost * (1 + growthPerSecond * elapsedMillis / 1000), initialCost / 8, initialCost);
         long timeoutNanos = (CHARGE_TIMEOUT_MILLIS + 2L * maxBacklogMillis) * GatewaySettings.NANOS_PER_MILLI;
         while (!charges.isEmpty() && nowNanos - charges.getFirst().startNanos >= timeoutNanos) {
             Charge charge = charges.removeFirst();

@@ -89,7 +89,8 @@ final class BalanceReads {
     private int preferredZone;
     private long preferenceEndNanos;
 
-    BalanceReads(NodeRuntime runtime, GatewaySettings settings, RelayViews relayViews, Timers timers, TickIntervals ticks) {
+    BalanceReads(
+            NodeRuntime runtime, GatewaySettings settings, RelayViews relayViews, Timers timers, TickIntervals ticks) {
         this.runtime = runtime;
         this.settings = settings;
         this.relayViews = relayViews;

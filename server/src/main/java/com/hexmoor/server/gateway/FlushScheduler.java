@@ -1,9 +1,9 @@
 package com.hexmoor.server.gateway;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when each connection's pending results and replies are written. A write is a packet and its acknowledgement,

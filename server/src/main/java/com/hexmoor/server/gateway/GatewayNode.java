@@ -38,7 +38,7 @@ public final class GatewayNode implements Node {
     private final SubmissionHandler submissions;
     private final SubmissionQueues queues;
     private final TokenLease tokenLease;
-private final SlownessDetector slowness;
+    private final SlownessDetector slowness;
     private final ReadPositions positions;
     private final BalanceReads balanceReads;
     private final QueryService queryService;
@@ -57,13 +57,13 @@ private final SlownessDetector slowness;
         var window = new AdmissionWindow(runtime, settings);
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         var ticks = new TickIntervals(runtime, settings, window);
-output = new ClientOutput(runtime, settings, timers, ticks);
+        output = new ClientOutput(runtime, settings, timers, ticks);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
         submissions = new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, output, ticks);
         queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
-positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
+        positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
         queryService = new QueryService(runtime, relayViews::getMergedHealth);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
@@ -120,7 +120,7 @@ positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         timers.runExpired(nowNanos);
         tokenLease.recordPosition(positions.getKnownPosition(), nowNanos);
         slowness.doWork(nowNanos);
-admission.applyReports();
+        admission.applyReports();
         long deadlineNanos = Math.min(queues.doWork(nowNanos), submissions.doWork(nowNanos));
         admission.doWork(nowNanos);
         refuseHeldOperations();
@@ -143,9 +143,9 @@ admission.applyReports();
             problems.add("waiting for a sequencer leader");
         } else if (sequencer.getTokenTable() == null) {
             problems.add("waiting for the token table from the sequencer leader");
-} else if (slowness.isSlow(runtime.getNanoTime())) {
-problems.add(SlownessDetector.PROBLEM);
-}
+        } else if (slowness.isSlow(runtime.getNanoTime())) {
+            problems.add(SlownessDetector.PROBLEM);
+        }
         if (relayViews.getLastReportNanos() == 0 || admission.isRelayOutage()) {
             problems.add("waiting for a health report from any relay");
         }

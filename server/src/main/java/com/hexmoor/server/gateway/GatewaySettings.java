@@ -62,7 +62,7 @@ record GatewaySettings(
                         20 + runtime.getCluster().nodes().size() / 4),
                 settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
                 settings.getInt("gateway_grace_operations", Math.max(200_000, 600_000 / gatewayCount)),
-                settings.getInt("gateway_min_operations_in_flight", Math.max(16_000, 48_000 / gatewayCount)),
+                settings.getInt("gateway_min_operations_in_flight", Math.max(32_000, 96_000 / gatewayCount)),
                 settings.getLong("gateway_max_operations_in_flight", Math.min(memoryBytes / 512, 4_000_000)),
                 settings.getLong("gateway_max_unplaced_bytes", Math.min(memoryBytes / 8, 64 << 20)),
                 settings.getLong("gateway_max_balance_items", Math.min(memoryBytes / 2048, 400_000)),

@@ -7,16 +7,23 @@ import java.util.Arrays;
 
 /** What admission knows about one ledger. */
 final class LedgerGate {
+    /**
+     * The second replica may queue this many times longer than the fastest. Much further behind, it starts to repair
+     * outcomes and leaves its relay's feed, which makes it slower still.
+     */
+    private static final int LAG_PER_BACKLOG = 6;
+
     final RefusalCause unavailable;
     final RefusalCause backlogged;
     final RefusalCause lagging;
     final RefusalCause saturated;
     final RefusalCause saturatedForUpdates;
-final RefusalCause full;
+    final RefusalCause full;
 
     boolean isAvailable = true;
     int backlogMillis;
     double lagFactor = 1;
+    boolean isLagExcessive;
     ClusterHealth.Load load = ClusterHealth.Load.NONE;
 
     /** The admission window for operations on this ledger. */
@@ -60,8 +67,9 @@ final RefusalCause full;
                 RefusalCause.NO_FENCE,
                 labels);
         // No operation may overtake an update, such as a freeze, so this one does set a fence.
-saturatedForUpdates = new RefusalCause(runtime, "waiting_updates", ErrorCode.OVERLOADED, saturated.failure.message(), ledger, labels);
-full = new RefusalCause(
+        saturatedForUpdates = new RefusalCause(
+                runtime, "waiting_updates", ErrorCode.OVERLOADED, saturated.failure.message(), ledger, labels);
+        full = new RefusalCause(
                 runtime,
                 "account_capacity",
                 ErrorCode.FORBIDDEN,
@@ -77,7 +85,10 @@ full = new RefusalCause(
         // The window keeps overload far below this delay, so such replicas have stopped although they still report.
         isAvailable = view.available() && !(isStalled && lagFactor == 0);
         // Otherwise the delay is that of id checks that wait for the archive, and a smaller window would not end it.
-        backlogMillis = isStalled ? 0 : load.backlogMillis();
+        backlogMillis = Math.max(
+                isStalled ? 0 : load.backlogMillis(),
+                Math.min(view.lagMillis(), AdmissionWindow.MAX_LAG_MILLIS) / LAG_PER_BACKLOG);
+        isLagExcessive = view.lagMillis() >= 2 * AdmissionWindow.MAX_LAG_MILLIS;
         isSaturated = view.saturated();
         if (saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
             saturatedAccounts = view.saturatedAccounts().stream()
@@ -97,10 +108,10 @@ full = new RefusalCause(
     }
 
     boolean refusesUpdate(long account) {
-return isSaturated || refusesCredit(account);
-}
+        return isSaturated || refusesCredit(account);
+    }
 
-/** Credits wait only behind an undecided close, which the complement of the account's number reports. */
+    /** Credits wait only behind an undecided close, which the complement of the account's number reports. */
     boolean refusesCredit(long account) {
         return Arrays.binarySearch(saturatedAccounts, ~account) >= 0;
     }

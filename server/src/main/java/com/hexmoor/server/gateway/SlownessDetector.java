@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.server.sequencer.SequencerClient;
+
 /**
  * Finds that this gateway or its network is slow, so that load balancers can leave it. It times the first answer to each
  * check of the token table. Every sequencer answers, so one slow sequencer makes no gateway slow.

@@ -57,7 +57,8 @@ final class SubmissionHandler {
             AdmissionControl admission,
             AdmissionWindow window,
             OutcomeTracker tracker,
-            ClientOutput output, TickIntervals ticks) {
+            ClientOutput output,
+            TickIntervals ticks) {
         this.runtime = runtime;
         this.sequencer = sequencer;
         this.admission = admission;

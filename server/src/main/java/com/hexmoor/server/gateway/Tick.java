@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import java.util.function.LongSupplier;
+
 /** Coalesces output: it is flushed at once after an idle interval, and otherwise once per interval. */
 final class Tick {
     private final LongSupplier intervalNanos;

@@ -1,7 +1,8 @@
 package com.hexmoor.server.gateway;
 
-import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.NodeRuntime;
+
 /**
  * Chooses how long output is coalesced: for a small share of the present latency. That is short on an idle cluster, and
  * grows when the machines run out of CPU, much of which goes to messages. See journal/gateway-ticks.md.
@@ -21,7 +22,8 @@ final class TickIntervals {
     TickIntervals(NodeRuntime runtime, GatewaySettings settings, AdmissionWindow window) {
         this.window = window;
         fixedNanos = settings.fixedTickNanos();
-        minClusterNanos = MIN_NANOS_PER_GATEWAY * runtime.getCluster().findNodes(Role.GATEWAY).size();
+        minClusterNanos = MIN_NANOS_PER_GATEWAY
+                * runtime.getCluster().findNodes(Role.GATEWAY).size();
     }
 
     /** Returns the interval of chunks and of balance reads. */
@@ -31,6 +33,8 @@ final class TickIntervals {
 
     /** Returns the interval of results and replies. */
     long getClientNanos() {
-        return fixedNanos >= 0 ? fixedNanos : Math.clamp(window.getMeanLatencyNanos() / LATENCY_DIVISOR, MIN_NANOS, MAX_NANOS);
+        return fixedNanos >= 0
+                ? fixedNanos
+                : Math.clamp(window.getMeanLatencyNanos() / LATENCY_DIVISOR, MIN_NANOS, MAX_NANOS);
     }
 }

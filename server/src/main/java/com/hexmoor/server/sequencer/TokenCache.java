@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TokenCache {
     /** The answers also show a gateway whether it is slow, for which it needs several a second. */
-private static final long CHECK_INTERVAL_NANOS = 200_000_000;
+    private static final long CHECK_INTERVAL_NANOS = 200_000_000;
 
     /** A time before any bound on the table's age, whose subtraction cannot overflow. */
     private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;

@@ -113,7 +113,7 @@ class AdmissionControlTest {
         reportUsdDelays(200, 200);
         client.sendRequest(
                 100,
-                Operations.createBalanceRead(0, USD, LongStream.range(0, 2000).toArray()));
+                Operations.createBalanceRead(0, USD, LongStream.range(0, 5000).toArray()));
         long lagging = client.sendRequest(100, Operations.createBalanceRead(0, USD, 1));
         long healthy = client.sendRequest(100, Operations.createBalanceRead(0, EUR, 1));
 

@@ -53,15 +53,19 @@ class OrderedAdmissionTest {
     }
 
     @Test
-void updateThatIsRefusedForSaturationFencesItsLedger() {
-reportEurHealth(new ClusterHealth.Ledger(true, 0, false, List.of(6L, ~7L), List.of(8)));
+    void updateThatIsRefusedForSaturationFencesItsLedger() {
+        reportEurHealth(new ClusterHealth.Ledger(true, 0, false, List.of(6L, ~7L), List.of(8)));
 
-assertThat(client.submitOperations(Operations.createUpdate(1, EUR, 6, 0, Operation.STATE_FROZEN), Operations.createUpdate(2, EUR, 7, 0, Operation.STATE_FROZEN), createTransfer(3, EUR, 1, 2, 1)))
-.extracting(FrameClient.Result::code).containsExactly(null, ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
-}
+        assertThat(client.submitOperations(
+                        Operations.createUpdate(1, EUR, 6, 0, Operation.STATE_FROZEN),
+                        Operations.createUpdate(2, EUR, 7, 0, Operation.STATE_FROZEN),
+                        createTransfer(3, EUR, 1, 2, 1)))
+                .extracting(FrameClient.Result::code)
+                .containsExactly(null, ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
+    }
 
-@Test
-void operationRefusedAfterWaitingForLeaderFencesEveryLedger() {
+    @Test
+    void operationRefusedAfterWaitingForLeaderFencesEveryLedger() {
         List<SimulatedMachine> sequencers = fixture.findMachines(Role.SEQUENCER);
         sequencers.forEach(SimulatedMachine::pause);
         fixture.runForMillis(2500);

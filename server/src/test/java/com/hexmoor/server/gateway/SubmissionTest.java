@@ -1,8 +1,5 @@
 package com.hexmoor.server.gateway;
 
-import com.hexmoor.server.config.LayoutChanges;
-import com.hexmoor.server.simulation.Scheduler;
-import com.hexmoor.server.simulation.SimulatedProcess;
 import static com.hexmoor.server.gateway.Operations.EUR;
 import static com.hexmoor.server.gateway.Operations.GBP;
 import static com.hexmoor.server.gateway.Operations.USD;
@@ -16,9 +13,13 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -201,29 +202,33 @@ class SubmissionTest {
     }
 
     @Test
-void gatewayIsNotReadyWhileItsPacketsAreDelayed() {
-int gatewayIndex = fixture.getGateway(0).getSelf().index();
-fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 100 * Scheduler.MILLISECOND);
-fixture.runForMillis(1200);
+    void gatewayIsNotReadyWhileItsPacketsAreDelayed() {
+        int gatewayIndex = fixture.getGateway(0).getSelf().index();
+        fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 100 * Scheduler.MILLISECOND);
+        fixture.runForMillis(1200);
 
-assertThat(fixture.getGateway(0).getNode().getStatus().ready()).isFalse();
-assertThat(fixture.getGateway(1).getNode().getStatus().ready()).isTrue();
-fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 0);
-client.waitUntil(() -> fixture.getGateway(0).getNode().getStatus().ready());
-}
+        assertThat(fixture.getGateway(0).getNode().getStatus().ready()).isFalse();
+        assertThat(fixture.getGateway(1).getNode().getStatus().ready()).isTrue();
+        fixture.cluster.getNetwork().setExtraLatencyNanos(gatewayIndex, 0);
+        client.waitUntil(() -> fixture.getGateway(0).getNode().getStatus().ready());
+    }
 
-@Test
-void openConnectionLearnsOfAnAddedLedger() {
-int added = Operations.LEDGERS.size();
-assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isEqualTo(ErrorCode.UNKNOWN_LEDGER);
+    @Test
+    void openConnectionLearnsOfAnAddedLedger() {
+        int added = Operations.LEDGERS.size();
+        assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isEqualTo(ErrorCode.UNKNOWN_LEDGER);
 
-SimulatedProcess gateway = fixture.getGateway(0);
-gateway.execute(() -> gateway.adoptLayout(LayoutChanges.addLedger(gateway.getCluster().layout(), "CHF", List.of())));
-client.waitUntil(() -> client.welcome.ledgers().contains("CHF"));
-assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isNotEqualTo(ErrorCode.UNKNOWN_LEDGER);
-}
+        SimulatedProcess gateway = fixture.getGateway(0);
+        ClusterConfig previous = gateway.getCluster();
+        gateway.execute(() -> {
+            gateway.adoptLayout(LayoutChanges.addLedger(previous.layout(), "CHF", List.of()));
+            gateway.getNode().onClusterChanged(previous);
+        });
+        client.waitUntil(() -> client.welcome.ledgers().contains("CHF"));
+        assertThat(client.submitOperation(createOpening(added, 1, 0)).code()).isNotEqualTo(ErrorCode.UNKNOWN_LEDGER);
+    }
 
-private void blockRelayOutput() {
+    private void blockRelayOutput() {
         for (SimulatedMachine relay : fixture.findMachines(Role.RELAY)) {
             fixture.cluster
                     .getNetwork()

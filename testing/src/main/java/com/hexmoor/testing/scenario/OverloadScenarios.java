@@ -70,6 +70,11 @@ final class OverloadScenarios {
                 Arrays.toString(burst.getOutcomeCounts()), burst.getFailureCounts());
         printLine(
                 "steady load: %s; failures %s", Arrays.toString(steady.getOutcomeCounts()), steady.getFailureCounts());
+        printLine(
+                "its p99, ms: %s",
+                IntStream.range(0, endSecond + RECOVERY_SECONDS)
+                        .mapToObj(second -> Math.rint(steady.getLatencyMillis(99, second, second + 1)))
+                        .toList());
         double usefulRate = burst.getOutcomeRate(0, durationSeconds) + steady.getOutcomeRate(LEAD_SECONDS, endSecond);
         context.checkAtLeast(
                 "offered load, % of capacity",
