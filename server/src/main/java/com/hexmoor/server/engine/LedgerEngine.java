@@ -36,6 +36,7 @@ import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -61,6 +62,7 @@ public final class LedgerEngine {
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
     private final List<AccountCapture> captures = new ArrayList<>();
+    private final ArrayDeque<Runnable> completedHashCallbacks = new ArrayDeque<>();
 
     private final int ledger;
     private final History history;
@@ -300,9 +302,9 @@ public final class LedgerEngine {
         captures.add(new AccountCapture(accounts, visitor, () -> onCaptured.accept(position)));
     }
 
-    /** Passes the hash of all accounts after the last executed operation to onCaptured, once that is decided. */
+    /** Passes the hash of all accounts after the last executed operation to onCaptured, in a later {@link #doWork}. */
     public void captureAccountHash(LongConsumer onCaptured) {
-        AccountHash.capture(accounts, onCaptured);
+        AccountHash.capture(accounts, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
     }
 
     /**
@@ -324,6 +326,9 @@ public final class LedgerEngine {
     public long doWork(long nowNanos) {
         long deadline = graph.rescanIfDue(nowNanos);
         graph.drain();
+        while (!completedHashCallbacks.isEmpty()) {
+            completedHashCallbacks.remove().run();
+        }
         return Math.min(deadline, advanceCaptures(nowNanos));
     }
 
@@ -401,7 +406,7 @@ public final class LedgerEngine {
     private void hashAccounts(long lastPosition) {
         if (!isHashingAccounts) {
             isHashingAccounts = true;
-            captureAccountHash(value -> {
+            AccountHash.capture(accounts, value -> {
                 isHashingAccounts = false;
                 accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value);
             });

@@ -95,7 +95,8 @@ public final class HeapBudget {
         }
 
         long getMaxUnwrittenBytes() {
-            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
+            // A history starts a write only at 384 KiB, so a lower limit would wait for its next sync.
+            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 512 << 10, 256 << 20);
         }
 
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */

@@ -39,9 +39,7 @@ public final class InputRunner {
     /** The history of an earlier release, which is executed after the replica's own; null once it has been. */
     private @Nullable Version1History migratedHistory;
 
-    /**
-     *
-     * @param repairDelayNanos how long an operation from a relay's feed may wait for that relay
+    /** repairDelayNanos is how long an operation from a relay's feed may wait for that relay
      */
     public InputRunner(
             NodeRuntime runtime,
@@ -139,13 +137,14 @@ public final class InputRunner {
 
     private long executeInput(long nowNanos, boolean diskFull) {
         while (isReplaying() || !inbox.isEmpty()) {
-            // The results that would lift the cap may wait behind slices.
-            ByteReader earlyResults = isAboveCap() ? inbox.takeEarlyResults() : null;
+            // Results free memory, and those that would lift the cap may wait behind slices.
+            boolean blocked = diskFull || isBlocked();
+            ByteReader earlyResults = blocked ? inbox.takeEarlyResults() : null;
             if (earlyResults != null) {
                 engine.applyResults(earlyResults);
                 continue;
             }
-            if (diskFull || isBlocked()) {
+            if (blocked) {
                 return nowNanos + BLOCKED_INTERVAL_NANOS;
             }
             if (turnBytes >= TURN_BYTES) {
