@@ -82,7 +82,7 @@ public final class ClusterCommand {
             ClusterConfig config = cluster.getConfig();
             command.commandLine()
                     .getErr()
-                    .println("starting a cluster of " + config.nodes().size() + " nodes for "
+                    .println("starting a cluster of " + config.findActiveNodes().size() + " nodes for "
                             + config.ledgers().size() + " ledgers");
             cluster.start();
             String url = config.findNodes(Role.GATEWAY).getFirst().getHttpUrl();

@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster of real processes, and the faults that one machine can inject into it. */
 final class FaultCluster implements AutoCloseable {
@@ -106,7 +107,7 @@ final class FaultCluster implements AutoCloseable {
     }
 
     List<String> listNodes(Predicate<NodeConfig> condition) {
-        return nodes.getConfig().nodes().stream()
+        return nodes.getConfig().findActiveNodes().stream()
                 .filter(condition)
                 .map(NodeConfig::id)
                 .toList();
@@ -138,11 +139,17 @@ final class FaultCluster implements AutoCloseable {
 
     /** Gives a stopped node another loopback address and a new key. */
     void moveNode(String id) {
-        assertThat(Main.createCommandLine()
-                        .setOut(new PrintWriter(Writer.nullWriter()))
-                        .execute("-d", directory.toString(), "replace", "--id", id, "--host", "127.0.0.2"))
-                .isZero();
+        changeCluster("replace", "--id", id, "--host", "127.0.0.2");
+    }
+
+    /** Runs a command that changes cluster.toml, and requires it to succeed. */
+    void changeCluster(String... arguments) {
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(Writer.nullWriter()))
+                .execute(Stream.concat(Stream.of("-d", directory.toString()), Stream.of(arguments))
+                        .toArray(String[]::new));
         nodes = LocalCluster.open(directory);
+        assertThat(exitCode).as("the exit code of %s", List.of(arguments)).isZero();
     }
 
     List<NodeReport> fetchReports() {

@@ -27,6 +27,7 @@ final class Simulation {
     private final Supervisor supervisor;
     private final Workload workload;
     private final TokenCheck tokenCheck;
+    private final Reconfiguration reconfiguration;
     private final ArchiveFaults archiveFaults;
 
     /** forcedScenario and settingOverrides replace what the seed draws. */
@@ -44,6 +45,7 @@ final class Simulation {
         workload = new Workload(context, new IdGenerator(seed)::createId);
         archiveFaults = new ArchiveFaults(context, archiveRandom);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
+        reconfiguration = new Reconfiguration(context, workload, seed);
     }
 
     Scheduler getScheduler() {
@@ -61,6 +63,7 @@ final class Simulation {
             runScenario();
             context.getCluster().getNetwork().heal();
             supervisor.restoreAll();
+            reconfiguration.requireFinished();
             requireFinished("a healed cluster finishes every operation");
             // The cluster must also take new work, on state that went through recovery.
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
@@ -107,6 +110,7 @@ final class Simulation {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
+            reconfiguration.scheduleChanges(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);
             faults.healFaults();

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulationContext {
     private final SimulatedCluster cluster;
     private final RandomChoices random;
-    private final LedgerCodes ledgers;
+    private LedgerCodes ledgers;
     private final Scenario scenario;
     private final boolean usesClientLibrary;
     private final ClientHistory history;
@@ -75,6 +75,9 @@ final class SimulationContext {
     }
 
     LedgerCodes getLedgers() {
+        if (ledgers.getCodes().size() < cluster.getConfig().ledgers().size()) {
+            ledgers = new LedgerCodes(cluster.getConfig().ledgers());
+        }
         return ledgers;
     }
 
@@ -101,7 +104,7 @@ final class SimulationContext {
 
     Set<Integer> findParticipants(LedgerOperation operation) {
         var encoded = new Operation();
-        OperationMapper.fillOperation(operation, ledgers, encoded);
+        OperationMapper.fillOperation(operation, getLedgers(), encoded);
         encoded.collectParticipants();
         return Arrays.stream(encoded.participants, 0, encoded.participantCount)
                 .boxed()
