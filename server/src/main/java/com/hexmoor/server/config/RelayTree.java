@@ -56,27 +56,37 @@ public record RelayTree(ClusterConfig cluster) {
         costs[0] = EVALUATION_COST + PEER_COST * (relays.size() - 1);
         var nodeCounts = new int[relays.size()];
         // The busiest nodes are assigned first, so that a new ledger seldom changes the route of another.
-        List<List<Integer>> nodes = cluster.findNodes(Role.LEDGER).stream()
-                .filter(node -> node.zone() == zone)
-                .map(node -> node.ledgers().stream()
-                        .filter(ledger -> cluster.isVoter(node.index(), ledger))
-                        .toList())
-                .filter(ledgers -> !ledgers.isEmpty())
-                .sorted(Comparator.comparingInt(ledgers -> Collections.min(ledgers)))
+        List<NodeConfig> nodes = cluster.findNodes(Role.LEDGER).stream()
+                .filter(node -> node.zone() == zone && !findVotingLedgers(node).isEmpty())
+                .sorted(Comparator.comparingInt(node -> Collections.min(findVotingLedgers(node))))
                 .toList();
         int directNodeCount = cluster.settings().getInt("relay_direct_nodes", BALANCED);
         for (int rank = 0; rank < nodes.size(); rank++) {
             // The busiest ledger is in most multi-ledger operations, whose records the root receives in any case.
             boolean isDirect = relays.size() == 1 || rank < (directNodeCount == BALANCED ? 1 : directNodeCount);
-            int chosen = isDirect ? 0 : findCheapest(costs, directNodeCount == BALANCED ? 0 : 1);
+            int chosen = findRelayOnHost(relays, nodes.get(rank));
+            if (chosen < 0) {
+                chosen = isDirect ? 0 : findCheapest(costs, directNodeCount == BALANCED ? 0 : 1);
+            }
             List<NodeConfig> route = createRoute(relays, chosen, nodeCounts[chosen]++);
             costs[chosen] += PEER_COST;
-            for (int ledger : nodes.get(rank)) {
+            for (int ledger : findVotingLedgers(nodes.get(rank))) {
                 costs[chosen] += LedgerPlacement.estimateLoad(ledger);
                 routes.set(ledger, route);
             }
         }
         return routes;
+    }
+
+    private List<Integer> findVotingLedgers(NodeConfig node) {
+        return node.ledgers().stream().filter(ledger -> cluster.isVoter(node.index(), ledger)).toList();
+    }
+
+    /** Returns the index of the only relay on node's machine, whose slices need not cross the network, or -1. */
+    private static int findRelayOnHost(List<NodeConfig> relays, NodeConfig node) {
+        List<String> hosts = relays.stream().map(NodeConfig::host).toList();
+        int index = hosts.indexOf(node.host());
+        return index == hosts.lastIndexOf(node.host()) ? index : -1;
     }
 
     private static int findCheapest(double[] costs, int firstIndex) {

@@ -47,7 +47,6 @@ final class Feeds {
         replica.slice = null;
         replica.backfillCursor = null;
         replica.accepted = false;
-        replica.results.clear();
         joining.remove(replica);
         updateMembership(replica);
     }

@@ -56,6 +56,16 @@ class RelayTreeTest {
         assertThat(listRouteIds(cluster).lastIndexOf("relay-0")).isEqualTo(1);
     }
 
+    @Test
+    void nodeUsesTheRelayOnItsOwnMachine() {
+        ClusterConfig cluster = createCluster(40);
+        List<String> sharingIds = List.of("relay-6", cluster.findReplicas(0).getFirst().id());
+        List<NodeConfig> nodes = cluster.nodes().stream()
+                .map(node -> node.withAddress(sharingIds.contains(node.id()) ? "shared" : node.id(), 7400))
+                .toList();
+        assertThat(listRouteIds(cluster.withNodes(nodes)).getFirst()).isEqualTo("relay-6 relay-3 relay-0");
+    }
+
     private static List<String> listRouteIds(ClusterConfig cluster) {
         return new RelayTree(cluster)
                 .computeRoutes(0).stream()
