@@ -79,7 +79,9 @@ public record RelayTree(ClusterConfig cluster) {
     }
 
     private List<Integer> findVotingLedgers(NodeConfig node) {
-        return node.ledgers().stream().filter(ledger -> cluster.isVoter(node.index(), ledger)).toList();
+        return node.ledgers().stream()
+                .filter(ledger -> cluster.isVoter(node.index(), ledger))
+                .toList();
     }
 
     /** Returns the index of the only relay on node's machine, whose slices need not cross the network, or -1. */

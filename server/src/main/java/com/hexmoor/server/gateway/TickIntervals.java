@@ -15,6 +15,9 @@ final class TickIntervals {
     /** Bounds the message rate of the leader and of each relay, which hear from every gateway. */
     private static final long MIN_NANOS_PER_GATEWAY = 200_000;
 
+    /** Bounds the gateway's own message rate, because each relay gets a copy of a large chunk. */
+    private static final long MIN_NANOS_PER_RELAY = 120_000;
+
     private final AdmissionWindow window;
     private final long fixedNanos;
     private final long minClusterNanos;
@@ -22,8 +25,10 @@ final class TickIntervals {
     TickIntervals(NodeRuntime runtime, GatewaySettings settings, AdmissionWindow window) {
         this.window = window;
         fixedNanos = settings.fixedTickNanos();
-        minClusterNanos = MIN_NANOS_PER_GATEWAY
-                * runtime.getCluster().findNodes(Role.GATEWAY).size();
+        minClusterNanos = Math.max(
+                MIN_NANOS_PER_GATEWAY
+                        * runtime.getCluster().findNodes(Role.GATEWAY).size(),
+                MIN_NANOS_PER_RELAY * runtime.getCluster().findNodes(Role.RELAY).size());
     }
 
     /** Returns the interval of chunks and of balance reads. */

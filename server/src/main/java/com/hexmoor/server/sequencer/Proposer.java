@@ -8,8 +8,10 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
@@ -57,7 +59,11 @@ final class Proposer {
         this.log = log;
         term = raft.getTerm();
         maxBatchBytes = runtime.getCluster().settings().getInt("batch_max_bytes", 1 << 20);
-        batchIntervalNanos = runtime.getCluster().settings().getLong("batch_interval_micros", 1000) * 1000;
+        // A sequencer sends each batch to every relay of its zone.
+        long relaysPerZone = runtime.getCluster().findNodes(Role.RELAY).size() / ClusterConfig.ZONE_COUNT;
+        long defaultIntervalMicros = Math.max(1000, 200 * relaysPerZone);
+        batchIntervalNanos =
+                runtime.getCluster().settings().getLong("batch_interval_micros", defaultIntervalMicros) * 1000;
         // Every snapshot and every gateway holds the table, and each change sends all of it.
         maxTokenTableBytes = Math.clamp(runtime.getMemoryBytes() / 128, 256 << 10, 2 << 20);
         state = committedState.createCopy();

@@ -59,7 +59,8 @@ class RelayTreeTest {
     @Test
     void nodeUsesTheRelayOnItsOwnMachine() {
         ClusterConfig cluster = createCluster(40);
-        List<String> sharingIds = List.of("relay-6", cluster.findReplicas(0).getFirst().id());
+        List<String> sharingIds =
+                List.of("relay-6", cluster.findReplicas(0).getFirst().id());
         List<NodeConfig> nodes = cluster.nodes().stream()
                 .map(node -> node.withAddress(sharingIds.contains(node.id()) ? "shared" : node.id(), 7400))
                 .toList();

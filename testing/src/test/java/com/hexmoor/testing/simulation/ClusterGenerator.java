@@ -25,9 +25,11 @@ final class ClusterGenerator {
     /** With this value, the regression seeds up to 5008617 draw no scale-out feature, as when they failed. */
     private static final long SCALE_OUT_SALT = 17L << 40;
 
-    private static final long MESSAGE_LIMIT_SALT = 19L << 40;
+    /** With this value, no regression seed up to 7080477 draws a small message limit. */
+    private static final long MESSAGE_LIMIT_SALT = 64L << 40;
+
     private static final long RECOVERY_SALT = 41L << 40;
-    private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0;
+    private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0.3;
 
     /** An override that only the simulator has: the size limit of a message between nodes. */
     private static final String MAX_MESSAGE_BYTES = "max_message_bytes";
