@@ -24,6 +24,7 @@ final class AdmissionControl {
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
     private final AdmissionWindow window;
+    private final SecondReplicaLimit secondReplica;
     private final UnreportedOpenings openings;
     private final RefusalCause noLeader;
     private final RefusalCause leaderNotAccepting;
@@ -56,6 +57,7 @@ final class AdmissionControl {
         this.sequencer = sequencer;
         this.relayViews = relayViews;
         this.window = window;
+        secondReplica = new SecondReplicaLimit(settings);
         openings = new UnreportedOpenings(sequencer);
         lastUpdateNanos = runtime.getNanoTime();
         long limit = settings.maxOperationsInFlight();
@@ -98,6 +100,12 @@ final class AdmissionControl {
                     "hexmoor_gateway_backlog_seconds",
                     "The queueing delay of a ledger's fastest replica and its relay",
                     () -> gate.load.backlogMillis() / 1e3,
+                    "ledger",
+                    runtime.getCluster().ledgers().get(ledger));
+            runtime.registerMetric(
+                    "hexmoor_gateway_lag_seconds",
+                    "The lag of a ledger's second replica and its relay",
+                    () -> gate.lagMillis / 1e3,
                     "ledger",
                     runtime.getCluster().ledgers().get(ledger));
         }
@@ -192,7 +200,7 @@ final class AdmissionControl {
                 causes.add(gate.unavailable);
             } else if (gate.hasSaturation()) {
                 causes.add(gate.saturated);
-            } else if (gate.isLagExcessive) {
+            } else if (gate.isLagExcessive()) {
                 causes.add(gate.lagging);
             } else if (gate.load.freeAccountCount() <= 0) {
                 causes.add(gate.full);
@@ -237,16 +245,22 @@ final class AdmissionControl {
             }
         }
         int maxBacklogMillis = 0;
+        int maxLagMillis = 0;
         long accountPosition = Long.MAX_VALUE;
         for (LedgerGate gate : gates) {
             maxBacklogMillis = Math.max(maxBacklogMillis, gate.backlogMillis);
+            maxLagMillis = Math.max(maxLagMillis, gate.isLagExcessive() ? 0 : gate.lagMillis);
             accountPosition = Math.min(accountPosition, gate.load.accountPosition());
         }
         isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
                 > settings.targetDelayMillis() + (long) maxBacklogMillis;
         window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
+        double laggingLimit = secondReplica.updateRate(window.getAdmittedCost(), maxLagMillis, nowNanos, elapsedNanos)
+                * window.getMeanLatencyNanos()
+                / 1e6;
         for (LedgerGate gate : gates) {
-            gate.costLimit = gate.lagFactor * window.computeLimit(gate.backlogMillis);
+            double limit = window.computeLimit(gate.backlogMillis);
+            gate.costLimit = gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit;
         }
         openings.removeReported(accountPosition, nowNanos);
     }
@@ -264,7 +278,7 @@ final class AdmissionControl {
             if (!gate.isAvailable) {
                 return gate.unavailable;
             }
-            cause = gate.isLagExcessive ? gate.lagging : cause;
+            cause = gate.isLagExcessive() ? gate.lagging : cause;
         }
         return cause;
     }

@@ -11,14 +11,6 @@ import java.util.ArrayDeque;
  * cluster without waiting for a report. See journal/admission-control.md.
  */
 final class AdmissionWindow {
-    /** The lag of a ledger's second replica at which only the principals' reserve remains of the window. */
-    static final int MAX_LAG_MILLIS = 2000;
-
-    /** The fastest replica frees the window, so above this lag of the second one the window shrinks to its pace. */
-    private static final int TOLERATED_LAG_MILLIS = 400;
-
-    /** The excess lag that about halves the window. */
-    private static final double LAG_SCALE_MILLIS = 200;
 
     /** Bounds the latency from queues that no ledger reports, such as the sequencer's. */
     private static final double MAX_LATENCY_MILLIS = 250;
@@ -50,6 +42,7 @@ final class AdmissionWindow {
     private double minCost;
     private long costInFlight;
     private int activePrincipalCount;
+    private long admittedCost;
     private long completedCost;
     private double meanCostInFlight;
     private double costPerMilli;
@@ -76,10 +69,9 @@ final class AdmissionWindow {
                 + encodedBytes / 128;
     }
 
-    /** Returns the factor, from 0 to 1, by which a second replica's lag shrinks the window. */
-    static double computeLagFactor(int lagMillis) {
-        double excessMillis = Math.clamp(lagMillis, TOLERATED_LAG_MILLIS, MAX_LAG_MILLIS) - TOLERATED_LAG_MILLIS;
-        return (1 - excessMillis / (MAX_LAG_MILLIS - TOLERATED_LAG_MILLIS)) / (1 + excessMillis / LAG_SCALE_MILLIS);
+    /** Returns the cost of all operations that were ever admitted. */
+    long getAdmittedCost() {
+        return admittedCost;
     }
 
     /**
@@ -89,7 +81,9 @@ final class AdmissionWindow {
     double computeLimit(int backlogMillis) {
 
         double floorCost = Math.max(minCost, costPerMilli * targetDelayMillis);
-        double adjustedCost = meanCostInFlight + floorCost * (1 - (double) backlogMillis / targetDelayMillis);
+        // A step that is the same on every gateway makes their shares converge.
+        double stepCost = minCost * Math.max(0.25, 1 - (double) backlogMillis / targetDelayMillis);
+        double adjustedCost = meanCostInFlight + stepCost + costPerMilli * (targetDelayMillis - backlogMillis);
         double maxCost = floorCost + burstCost + costPerMilli * MAX_LATENCY_MILLIS;
         return Math.clamp(adjustedCost, floorCost, maxCost);
     }
@@ -118,6 +112,7 @@ final class AdmissionWindow {
 
     void addOperation(Charge charge, int cost) {
         charge.operationCount++;
+        admittedCost += cost;
         changeCost(charge, cost);
     }
 

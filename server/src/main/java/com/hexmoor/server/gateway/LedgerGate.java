@@ -7,11 +7,8 @@ import java.util.Arrays;
 
 /** What admission knows about one ledger. */
 final class LedgerGate {
-    /**
-     * The second replica may queue this many times longer than the fastest. Much further behind, it starts to repair
-     * outcomes and leaves its relay's feed, which makes it slower still.
-     */
-    private static final int LAG_PER_BACKLOG = 6;
+    /** The window keeps overload far below this backlog, so such a replica has stopped although it still reports. */
+    private static final int STALL_MILLIS = 2000;
 
     final RefusalCause unavailable;
     final RefusalCause backlogged;
@@ -22,8 +19,7 @@ final class LedgerGate {
 
     boolean isAvailable = true;
     int backlogMillis;
-    double lagFactor = 1;
-    boolean isLagExcessive;
+    int lagMillis;
     ClusterHealth.Load load = ClusterHealth.Load.NONE;
 
     /** The admission window for operations on this ledger. */
@@ -80,15 +76,10 @@ final class LedgerGate {
 
     void applyView(ClusterHealth.Ledger view) {
         load = view.load();
-        boolean isStalled = load.backlogMillis() >= AdmissionWindow.MAX_LAG_MILLIS;
-        lagFactor = AdmissionWindow.computeLagFactor(view.lagMillis());
-        // The window keeps overload far below this delay, so such replicas have stopped although they still report.
-        isAvailable = view.available() && !(isStalled && lagFactor == 0);
-        // Otherwise the delay is that of id checks that wait for the archive, and a smaller window would not end it.
-        backlogMillis = Math.max(
-                isStalled ? 0 : load.backlogMillis(),
-                Math.min(view.lagMillis(), AdmissionWindow.MAX_LAG_MILLIS) / LAG_PER_BACKLOG);
-        isLagExcessive = view.lagMillis() >= 2 * AdmissionWindow.MAX_LAG_MILLIS;
+        isAvailable = view.available() && Math.min(load.backlogMillis(), view.lagMillis()) < STALL_MILLIS;
+        // An unavailable ledger gets no work, so its delays must not limit that of the others.
+        backlogMillis = isAvailable ? Math.min(load.backlogMillis(), STALL_MILLIS) : 0;
+        lagMillis = isAvailable ? view.lagMillis() : 0;
         isSaturated = view.saturated();
         if (saturatedAccounts.length > 0 || !view.saturatedAccounts().isEmpty()) {
             saturatedAccounts = view.saturatedAccounts().stream()
@@ -96,6 +87,10 @@ final class LedgerGate {
                     .sorted()
                     .toArray();
         }
+    }
+
+    boolean isLagExcessive() {
+        return lagMillis >= SecondReplicaLimit.REFUSAL_LAG_MILLIS;
     }
 
     boolean hasSaturation() {

@@ -125,11 +125,11 @@ class AdmissionControlTest {
 
     @Test
     void laggingSecondReplicaSlowsAClosedLoopWithoutRefusals() {
-        int fullCount = runClosedLoop(100, 1000);
-        reportUsdDelays(1400, 0);
+        fixture.relays.forEach(relay -> relay.secondReplicaNanosPerOperation = 2 * Scheduler.MILLISECOND / CAPACITY);
+        runClosedLoop(100, 3000);
 
-        assertThat(fullCount).isGreaterThan(1000 * CAPACITY * 9 / 10);
-        assertThat(runClosedLoop(100, 2000)).isBetween(1, fullCount);
+        assertThat(runClosedLoop(100, 4000) / (4000.0 * CAPACITY)).isBetween(0.47, 0.53);
+        assertThat(fixture.relays.getFirst().maxLagMillis).isLessThan(600);
         assertThat(findResults(null)).hasSameSizeAs(client.results.values());
     }
 
@@ -139,13 +139,6 @@ class AdmissionControlTest {
 
         assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).code())
                 .isEqualTo(ErrorCode.LEDGER_UNAVAILABLE);
-    }
-
-    @Test
-    void idChecksThatWaitForTheArchiveDoNotLimitOtherOperations() {
-        reportUsdDelays(0, 60_000);
-
-        assertThat(runClosedLoop(100, 1000)).isGreaterThan(1000 * CAPACITY * 9 / 10);
     }
 
     @Test

@@ -55,6 +55,10 @@ final class ScriptedRelay implements Node {
     /** The first ledger's capacity, of which every operation takes one account. */
     long accountCapacity = Long.MAX_VALUE;
 
+    /** If it is the slower one, the second replica determines the lag. */
+    long secondReplicaNanosPerOperation;
+
+    int maxLagMillis;
     long nanosPerOperation;
     long chunkCount;
 
@@ -63,6 +67,7 @@ final class ScriptedRelay implements Node {
     private final MessageAssembler assembler;
     private final Map<Long, Link> gateways = new LinkedHashMap<>();
     private final ArrayDeque<QueuedChunk> queue = new ArrayDeque<>();
+    private final ArrayDeque<QueuedChunk> secondReplicaQueue = new ArrayDeque<>();
     private Link sequencerLink;
     private long position;
     private long nextHealthNanos;
@@ -126,7 +131,7 @@ final class ScriptedRelay implements Node {
         }
         if (nowNanos >= nextHealthNanos) {
             nextHealthNanos = nowNanos + HEALTH_INTERVAL_NANOS;
-            sendHealth(queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivalNanos);
+            sendHealth();
         }
         return queue.isEmpty() ? nextHealthNanos : Math.min(nextHealthNanos, queue.getFirst().doneNanos);
     }
@@ -137,30 +142,43 @@ final class ScriptedRelay implements Node {
     }
 
     private void queueBatch(Batch batch) {
-        long nowNanos = runtime.getNanoTime();
         for (Batch.Chunk chunk : batch.chunks()) {
             if (gateways.containsKey(chunk.session())) {
                 var results = new ResultStream();
                 results.addPlacement(chunk.sequenceNumber(), position + 1, batch.timeMillis());
                 sendResults(gateways.get(chunk.session()), results);
-                long startNanos = queue.isEmpty() ? nowNanos : queue.getLast().doneNanos;
-                long doneNanos = startNanos + nanosPerOperation * chunk.operationCount();
-                queue.add(new QueuedChunk(chunk.session(), position + 1, chunk.operationCount(), nowNanos, doneNanos));
+                addChunk(queue, chunk, nanosPerOperation);
+                addChunk(secondReplicaQueue, chunk, Math.max(nanosPerOperation, secondReplicaNanosPerOperation));
                 chunkCount++;
             }
             position += chunk.operationCount();
         }
     }
 
-    private void sendHealth(long lagNanos) {
-        int lagMillis = (int) (lagNanos / Scheduler.MILLISECOND);
+    private void addChunk(ArrayDeque<QueuedChunk> target, Batch.Chunk chunk, long operationNanos) {
+        long nowNanos = runtime.getNanoTime();
+        long startNanos = target.isEmpty() ? nowNanos : Math.max(nowNanos, target.getLast().doneNanos);
+        long doneNanos = startNanos + operationNanos * chunk.operationCount();
+        target.add(new QueuedChunk(chunk.session(), position + 1, chunk.operationCount(), nowNanos, doneNanos));
+    }
+
+    private int measureDelayMillis(ArrayDeque<QueuedChunk> source) {
+        return source.isEmpty()
+                ? 0
+                : (int) ((runtime.getNanoTime() - source.getFirst().arrivalNanos) / Scheduler.MILLISECOND);
+    }
+
+    private void sendHealth() {
+        secondReplicaQueue.removeIf(chunk -> chunk.doneNanos <= runtime.getNanoTime());
+        int lagMillis = measureDelayMillis(secondReplicaQueue);
+        maxLagMillis = Math.max(maxLagMillis, lagMillis);
         var first = new ClusterHealth.Ledger(
                 true,
                 lagMillis,
                 false,
                 List.of(),
                 HEALTHY.liveNodes(),
-                new ClusterHealth.Load(lagMillis, Math.max(0, accountCapacity - position), position));
+                new ClusterHealth.Load(measureDelayMillis(queue), Math.max(0, accountCapacity - position), position));
         List<ClusterHealth.Ledger> ledgers = IntStream.range(0, Operations.LEDGERS.size())
                 .mapToObj(ledger -> healthOverrides.getOrDefault(ledger, ledger == 0 ? first : HEALTHY))
                 .toList();
