@@ -21,6 +21,7 @@ public final class HistoryBenchmark {
     private static final int PAYLOAD_BYTES = 28;
     private static final int SLICE_RECORDS = 1000;
     private static final int DELAYED_STRIDE = 7;
+    private static final int REJECTED_STRIDE = 101;
     private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
 
     private final BenchmarkRuntime runtime;
@@ -93,7 +94,7 @@ public final class HistoryBenchmark {
     }
 
     static int computeOutcome(long recordPosition) {
-        return Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) recordPosition & 63);
+        return recordPosition % REJECTED_STRIDE == 0 ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) recordPosition & 63) : Outcome.COMMITTED;
     }
 
     private long doWork(long nowNanos) {

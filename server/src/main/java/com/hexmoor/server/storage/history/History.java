@@ -274,7 +274,7 @@ public final class History {
 
     /** Returns the heap of the blocks that wait for the background writer. */
     public long getUnwrittenBytes() {
-        return tail.blocks.getUnwrittenBytes();
+        return tail.getUnwrittenBytes();
     }
 
     /** Abandons unwritten data and background tasks. */

@@ -48,7 +48,7 @@ final class HistoryTail {
 
     private LogCursor mark = LogCursor.START;
     private long bytesSinceStoredMark;
-    private List<RecordBlock.Writable> writableBlocks = new ArrayList<>();
+    private List<RecordBlock.Encoded> writableBlocks = new ArrayList<>();
     private SegmentWriter.Progress written;
     private SegmentWriter.Progress durable;
 
@@ -111,6 +111,11 @@ final class HistoryTail {
         return durable;
     }
 
+    /** Blocks that wait for a fuller write are no backlog: execution must continue for that write to start. */
+    long getUnwrittenBytes() {
+        return blocks.getUnwrittenBytes(writableBlocks.size());
+    }
+
     long reserve(long position, long timeMillis, int payloadLength) {
         if (position <= mark.position() || payloadLength > HistoryRecord.MAX_PAYLOAD_BYTES) {
             throw new IllegalArgumentException("position=%d or payloadLength=%d is out of range at markPosition=%d"
@@ -165,7 +170,7 @@ final class HistoryTail {
     }
 
     private void startWrite(Runnable afterWriteTask, Runnable onWritten) {
-        List<RecordBlock.Writable> taken = writableBlocks;
+        List<RecordBlock.Encoded> taken = writableBlocks;
         writableBlocks = new ArrayList<>();
         Supplier<SegmentWriter.Progress> task = () -> {
             writer.appendBlocks(taken);

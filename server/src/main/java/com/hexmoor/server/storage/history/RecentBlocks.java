@@ -93,7 +93,7 @@ final class RecentBlocks {
     }
 
     /** Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. */
-    void takeWritableBlocks(long markPosition, List<RecordBlock.Writable> out) {
+    void takeWritableBlocks(long markPosition, List<RecordBlock.Encoded> out) {
         for (; handedSequence < nextSequence; handedSequence++) {
             RecordBlock block = getBlock(handedSequence);
             if (!block.isFull(blockBytes)
@@ -101,7 +101,7 @@ final class RecentBlocks {
                     || (!block.isDecided() && nextSequence - handedSequence <= maxHeldCount)) {
                 return;
             }
-            out.add(block.prepareWrite(encodingBuffer));
+            out.add(block.encode(markPosition, encodingBuffer));
         }
     }
 
@@ -116,8 +116,9 @@ final class RecentBlocks {
         }
     }
 
-    long getUnwrittenBytes() {
-        return (handedSequence - writtenSequence) * (HEAP_BYTES_PER_BLOCK + blockBytes);
+    /** Returns the heap of the taken blocks that are not written, without the last excludedCount. */
+    long getUnwrittenBytes(int excludedCount) {
+        return (handedSequence - writtenSequence - excludedCount) * (HEAP_BYTES_PER_BLOCK + blockBytes);
     }
 
     List<RecordBlock.Encoded> encodeHeldBlocks(long markPosition) {

@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +26,7 @@ final class RecordBlock {
     static final int MAX_RECORDS = 1 << INDEX_BITS;
 
     /** An immutable encoding, which any thread may read. */
-    record Encoded(byte[] bytes, long lastPosition) {}
-
-    /** A whole block on its way to a segment. Any thread may call encoder until the block is reused. */
-    record Writable(
-            Consumer<ByteWriter> encoder,
-            long lastPosition,
-            long lastTimeMillis,
-            int payloadBytes,
-            boolean isDecided) {}
+    record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
 
     private final long[] positions = new long[MAX_RECORDS];
     private final long[] timesMillis = new long[MAX_RECORDS];
@@ -154,24 +145,15 @@ final class RecordBlock {
         if (encoded != null && encoded.lastPosition == positions[limit - 1]) {
             return encoded;
         }
-        encodeRecords(limit, buffer.clear());
-        encoded = new Encoded(buffer.toByteArray(), positions[limit - 1]);
+        buffer.clear().writeVarint(limit);
+        encodePositionsAndLengths(limit, buffer);
+        encodeTimes(limit, buffer);
+        boolean isDecided = encodeOutcomes(limit, buffer);
+        int payloadBytes = payloadOffsets[limit] - payloadOffsets[0];
+        buffer.writeBytes(payloads, payloadOffsets[0], payloadBytes);
+        encoded = new Encoded(
+                buffer.toByteArray(), positions[limit - 1], timesMillis[limit - 1], payloadBytes, isDecided);
         return encoded;
-    }
-
-    /** A decided block no longer changes, so its encoding is left to the writer's thread. */
-    Writable prepareWrite(ByteWriter buffer) {
-        Consumer<ByteWriter> encoder = out -> encodeRecords(count, out);
-        if (!isDecided()) {
-            byte[] bytes = encode(Long.MAX_VALUE, buffer).bytes;
-            encoder = out -> out.writeBytes(bytes, 0, bytes.length);
-        }
-        return new Writable(
-                encoder,
-                getLastPosition(),
-                timesMillis[count - 1],
-                payloadOffsets[count] - payloadOffsets[0],
-                isDecided());
     }
 
     static long decodeFirstPosition(byte[] bytes) {
@@ -225,14 +207,6 @@ final class RecordBlock {
                 : new RecordDetails(0, stored.originalPosition(), stored.originalTimeMillis());
     }
 
-    private void encodeRecords(int limit, ByteWriter out) {
-        out.writeVarint(limit);
-        encodePositionsAndLengths(limit, out);
-        encodeTimes(limit, out);
-        encodeOutcomes(limit, out);
-        out.writeBytes(payloads, payloadOffsets[0], payloadOffsets[limit] - payloadOffsets[0]);
-    }
-
     private void encodePositionsAndLengths(int limit, ByteWriter out) {
         long previousPosition = 0;
         for (int index = 0; index < limit; index++) {
@@ -259,18 +233,25 @@ final class RecordBlock {
         }
     }
 
-    private void encodeOutcomes(int limit, ByteWriter out) {
+    /** Returns whether every encoded record is decided. */
+    private boolean encodeOutcomes(int limit, ByteWriter out) {
+        boolean isDecided = true;
         for (int index = 0, previousIndex = -1; index < limit; index++) {
+            if (outcomes[index] == Outcome.COMMITTED && details[index] == null) {
+                continue;
+            }
             RecordDetails stored = getDetails(index);
             if (outcomes[index] != Outcome.COMMITTED || !stored.isEmpty()) {
                 out.writeVarint(index - previousIndex).writeVarint(outcomes[index] << 1 | (stored.isEmpty() ? 0 : 1));
                 if (!stored.isEmpty()) {
                     stored.encode(out);
                 }
+                isDecided &= outcomes[index] != Outcome.UNDECIDED;
                 previousIndex = index;
             }
         }
         out.writeByte(0);
+        return isDecided;
     }
 
     /** Nearly all of these values have one byte, so a predicted branch is faster than the reader's arithmetic. */

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.ArrayList;
 import java.util.function.Supplier;
 
 /**
@@ -121,13 +122,15 @@ final class SegmentSealer {
         boolean isDecided = true;
         for (int nextBlock = 0; nextBlock < source.index().getBlockCount(); ) {
             nextBlock = source.readBlocks(nextBlock, READ_BYTES, readBuffer);
+            var encoded = new ArrayList<RecordBlock.Encoded>();
             for (var in = new ByteReader().wrap(readBuffer.getArray(), 0, readBuffer.getLength());
                     in.hasRemaining(); ) {
                 Segment.decodeBlock(in, block);
                 outcomes.applyTo(block);
                 isDecided &= block.isDecided();
-                output.appendBlock(block.prepareWrite(encodingBuffer));
+                encoded.add(block.encode(Long.MAX_VALUE, encodingBuffer));
             }
+            output.appendBlocks(encoded);
         }
         return isDecided;
     }

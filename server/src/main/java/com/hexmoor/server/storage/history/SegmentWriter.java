@@ -3,6 +3,7 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class SegmentWriter {
     private boolean isDecided = true;
     private SegmentIndex index = new SegmentIndex();
     private int journaledBlockCount;
+    private @Nullable Segment segment;
     private @Nullable SegmentOutput output;
 
     SegmentWriter(SegmentStore store, long segmentBytes) {
@@ -34,24 +36,27 @@ final class SegmentWriter {
         return new Progress(number, afterPosition, writtenPosition, index.getEndOffset());
     }
 
-    void appendBlocks(List<RecordBlock.Writable> blocks) {
-        for (RecordBlock.Writable block : blocks) {
-            SegmentOutput target = output != null
-                    ? output
-                    : activate(store.directory.create(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX)));
-            target.appendBlock(block);
-            payloadBytes += block.payloadBytes();
-            isDecided &= block.isDecided();
-            if (payloadBytes >= segmentBytes) {
-                var range = new SegmentRange(number, afterPosition, block.lastPosition(), block.lastTimeMillis());
-                target.appendFooter(range, isDecided);
-                store.directory.addUnsynced(target.segment.shared());
+    void appendBlocks(List<RecordBlock.Encoded> blocks) {
+        for (int start = 0, end = 0; start < blocks.size(); start = end) {
+            for (; end < blocks.size() && payloadBytes < segmentBytes; end++) {
+                payloadBytes += blocks.get(end).payloadBytes();
+                isDecided &= blocks.get(end).isDecided();
+            }
+            if (segment == null) {
+                activate(store.directory.create(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX)));
+            }
+            SegmentOutput activeOutput = Objects.requireNonNull(output);
+            activeOutput.appendBlocks(blocks.subList(start, end));
+            RecordBlock.Encoded last = blocks.get(end - 1);
+            var range = new SegmentRange(number, afterPosition, last.lastPosition(), last.lastTimeMillis());
+            boolean isFull = payloadBytes >= segmentBytes;
+            if (isFull) {
+                activeOutput.appendFooter(range, isDecided);
+            }
+            store.directory.addUnsynced(Objects.requireNonNull(segment).shared());
+            if (isFull) {
                 startNextSegment(range);
             }
-        }
-        if (output != null && !blocks.isEmpty()) {
-            output.flush();
-            store.directory.addUnsynced(output.segment.shared());
         }
     }
 
@@ -83,7 +88,7 @@ final class SegmentWriter {
         HistoryDirectory directory = store.directory;
         if (index.getBlockCount() > 0) {
             SharedFile shared = directory.openOrCreate(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));
-            activate(shared).segment.readBlocks(index.getBlockCount() - 1, 0, new ByteWriter());
+            activate(shared).readBlocks(index.getBlockCount() - 1, 0, new ByteWriter());
             shared.file.truncate(index.getEndOffset());
         }
         for (long later = index.getBlockCount() > 0 ? number + 1 : number; ; later++) {
@@ -95,10 +100,11 @@ final class SegmentWriter {
         }
     }
 
-    private SegmentOutput activate(SharedFile shared) {
-        output = new SegmentOutput(new Segment(number, afterPosition, shared, index));
-        store.setActive(number, output.segment);
-        return output;
+    private Segment activate(SharedFile shared) {
+        segment = new Segment(number, afterPosition, shared, index);
+        output = new SegmentOutput(segment);
+        store.setActive(number, segment);
+        return segment;
     }
 
     private void startNextSegment(SegmentRange completed) {
@@ -115,6 +121,7 @@ final class SegmentWriter {
         isDecided = true;
         index = new SegmentIndex();
         journaledBlockCount = 0;
+        segment = null;
         output = null;
         store.setActive(number, null);
         store.activeMarks.removeThrough(afterPosition);
