@@ -16,6 +16,7 @@ import com.hexmoor.cli.command.LookupCommand;
 import com.hexmoor.cli.command.StatementCommand;
 import com.hexmoor.cli.command.SubmitCommand;
 import com.hexmoor.cli.command.TokenCommand;
+import com.hexmoor.cli.command.TotalsCommand;
 import com.hexmoor.cli.demo.DemoCommand;
 import com.hexmoor.cli.verify.VerifyCommand;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
             AccountsCommand.class,
             SubmitCommand.class,
             BalanceCommand.class,
+            TotalsCommand.class,
             StatementCommand.class,
             LookupCommand.class,
             TokenCommand.class,

@@ -28,6 +28,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -157,6 +158,14 @@ public final class HexmoorClient implements AutoCloseable {
         return sendRequest(new Request.ReadPosition(), Reply.Position.class).thenApply(Reply.Position::position);
     }
 
+    /** Finds the last position whose time is not after time, or 0. A future time fails with invalid_request. */
+    public CompletableFuture<Long> findPosition(Instant time) {
+        return sendRequest(
+                        new Request.FindPosition(convertToMillis(time.truncatedTo(ChronoUnit.MILLIS))),
+                        Reply.Position.class)
+                .thenApply(Reply.Position::position);
+    }
+
     /** Reads up to 10,000 accounts on any ledgers, at one position. */
     public CompletableFuture<Balances> readBalances(List<AccountKey> accounts) {
         return readBalances(accounts, getDefaultMinPosition());
@@ -239,12 +248,21 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Sums every ledger at one position. */
     public CompletableFuture<List<LedgerTotals>> readTotals() {
-        return sendRequest(new Request.ReadTotals(LATEST, Request.ALL_LEDGERS, ""), Reply.Totals.class)
+        return readTotals(LATEST);
+    }
+
+    /** Sums every ledger at exactly position or {@link #LATEST}. */
+    public CompletableFuture<List<LedgerTotals>> readTotals(long position) {
+        return sendRequest(new Request.ReadTotals(position, Request.ALL_LEDGERS, ""), Reply.Totals.class)
                 .thenApply(reply -> ReplyMapper.createTotals(reply, getLedgers()));
     }
 
     public CompletableFuture<LedgerTotals> readTotals(String ledger) {
-        return call(Reply.Totals.class, () -> new Request.ReadTotals(LATEST, getIndex(ledger), ""))
+        return readTotals(ledger, LATEST);
+    }
+
+    public CompletableFuture<LedgerTotals> readTotals(String ledger, long position) {
+        return call(Reply.Totals.class, () -> new Request.ReadTotals(position, getIndex(ledger), ""))
                 .thenApply(
                         reply -> ReplyMapper.createTotals(reply, getLedgers()).get(0));
     }

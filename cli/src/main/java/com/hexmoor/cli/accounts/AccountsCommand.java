@@ -1,6 +1,7 @@
 package com.hexmoor.cli.accounts;
 
 import com.hexmoor.cli.command.ClientCommand;
+import com.hexmoor.cli.command.CutoffOptions;
 import com.hexmoor.cli.io.Progress;
 import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.client.HexmoorClient;
@@ -12,6 +13,8 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -40,13 +43,17 @@ public final class AccountsCommand {
 
     @Command(name = "export", description = "Print every account as CSV, all at one position.")
     static final class Export extends ClientCommand {
+        @ArgGroup
+        @Nullable
+        CutoffOptions cutoff;
+
         Export() {
             super(BULK_TIMEOUT_MILLIS);
         }
 
         @Override
         protected void runCommand(HexmoorClient client) throws IOException {
-            long position = HexmoorClient.await(client.readPosition());
+            long position = CutoffOptions.resolvePosition(cutoff, client);
             Progress progress = new Progress(getDiagnostics(), "accounts exported", 0);
             try (CsvWriter csv =
                     CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new StandardOutput())) {

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.json.JsonOutput;
 import com.hexmoor.protocol.model.HexmoorException;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,6 +19,13 @@ public final class LogCommand {
         @Option(names = "--from", paramLabel = "POSITION", description = "The first position (default: 1).")
         long firstPosition = 1;
 
+        @Option(
+                names = "--to",
+                paramLabel = "POSITION",
+                description = "The last position, or a time for the last position at that time.")
+        @Nullable
+        String last;
+
         @Option(names = "--follow", description = "Keep printing new operations, also across outages.")
         boolean isFollowing;
 
@@ -28,7 +36,7 @@ public final class LogCommand {
         @Override
         protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
             checkOption(firstPosition >= 0, "--from must not be negative");
-            long lastPosition = isFollowing ? Long.MAX_VALUE : HexmoorClient.await(client.readPosition());
+            long lastPosition = resolveLastPosition(client);
             LogReader log = client.openLogReader(firstPosition, lastPosition);
             try (JsonOutput out = openJsonOutput()) {
                 copyEntries(log, out);
@@ -38,6 +46,19 @@ public final class LogCommand {
                     copyEntries(log, out);
                 }
             }
+        }
+
+        private long resolveLastPosition(HexmoorClient client) {
+            checkOption(last == null || !isFollowing, "--to and --follow exclude each other");
+            if (last != null && !last.matches("-?[0-9]{1,18}")) {
+                return HexmoorClient.await(client.findPosition(Arguments.parseTime(last)));
+            }
+            long endPosition = isFollowing ? Long.MAX_VALUE : HexmoorClient.await(client.readPosition());
+            long lastPosition = last == null ? endPosition : Long.parseLong(last);
+            checkOption(
+                    lastPosition >= 0 && lastPosition <= endPosition,
+                    "--to must be from 0 to " + endPosition + ", the end of the log");
+            return lastPosition;
         }
 
         private void copyEntries(LogReader log, JsonOutput out) throws IOException {

@@ -49,6 +49,7 @@ public sealed interface Request {
                         in.readVarintAsInt(),
                         in.readString());
             case ReadTotals.KIND -> new ReadTotals(in.readSignedVarint(), (int) in.readSignedVarint(), in.readString());
+            case FindPosition.KIND -> new FindPosition(in.readSignedVarint());
             case ReadLog.KIND -> new ReadLog(in.readVarint(), in.readVarintAsInt());
             case ListNodes.KIND -> new ListNodes();
             case CreateToken.KIND -> new CreateToken(in.readString(), TokenRole.decode(in), ScopeRange.decodeList(in));
@@ -69,6 +70,16 @@ public sealed interface Request {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND);
+        }
+    }
+
+    /** Gets a {@link Reply.Position}: the last one whose time is at most timeMillis, or 0. A future time is invalid. */
+    record FindPosition(long timeMillis) implements Request {
+        private static final int KIND = 12;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeSignedVarint(timeMillis);
         }
     }
 

@@ -141,6 +141,7 @@ final class RequestHandler {
             case Request.ReadStatement read -> queries.readStatement(call, read);
             case Request.ListAccounts list -> queries.listAccounts(call, list);
             case Request.ReadTotals read -> queries.readTotals(call, read);
+            case Request.FindPosition find -> queries.findPosition(call, find);
             case Request.ReadLog read -> queries.readLog(call, read);
             case Request.ListNodes _ -> call.sendReply(listNodes());
             case Request.CreateToken create -> tokens.createToken(call, create);

@@ -45,6 +45,7 @@ final class RequestValidator {
             case Request.CreateToken create ->
                 findFirst(checkPrincipal(create.principal()), checkScope(create.scope()));
             case Request.ReadPosition _,
+                    Request.FindPosition _,
                     Request.ListNodes _,
                     Request.ListTokens _,
                     Request.RevokeToken _,

@@ -80,6 +80,13 @@ final class ScopedQueries {
                 position -> service.readTotals(position, request, call.createCaller(), call::sendReply));
     }
 
+    void findPosition(PendingCall call, Request.FindPosition request) {
+        positions.resolvePosition(
+                call,
+                Request.LATEST,
+                endPosition -> service.findPosition(endPosition, request, call.createCaller(), call::sendReply));
+    }
+
     /** Asks the leader for the end of the log only if the page could reach it. */
     void readLog(PendingCall call, Request.ReadLog request) {
         long knownPosition = positions.getKnownPosition();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
 
 /**
  * An immutable copy of a ledger's accounts, as varint-encoded sorted runs that each page merges. This takes about ten
@@ -41,12 +42,12 @@ final class AccountSnapshot {
         }
     }
 
-    /** Consumes the collected accounts, applying undoLog to reach position. */
-    AccountSnapshot(long position, Collector collector, UndoLog undoLog) {
+    /** Consumes the collected accounts, which reach position through the visitor that adjustment returns. */
+    AccountSnapshot(long position, Collector collector, UnaryOperator<AccountVisitor> adjustment) {
         this.position = position;
         collector.chunks.add(collector.chunk.toByteArray());
         var sorter = new RunSorter(Math.min(collector.rowCount, ROWS_PER_RUN));
-        AccountVisitor visitor = undoLog.createVisitor(sorter);
+        AccountVisitor visitor = adjustment.apply(sorter);
         while (!collector.chunks.isEmpty()) {
             var row = new RowCursor(new ByteReader(collector.chunks.remove()));
             while (row.readNext()) {

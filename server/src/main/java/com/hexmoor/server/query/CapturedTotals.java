@@ -9,27 +9,10 @@ import java.util.List;
 
 /** The count and exact sum of the balances in one capture, from which the totals at any earlier position follow. */
 final class CapturedTotals implements AccountVisitor {
-    /** A count and a 128-bit sum. */
-    private static final class Sum {
-        long count;
-        long high;
-        long low;
-
-        void add(long value) {
-            count++;
-            low += value;
-            high += (value >> 63) + (Long.compareUnsigned(low, value) < 0 ? 1 : 0);
-        }
-
-        BigInteger toBigInteger() {
-            return BigInteger.valueOf(high + (low >>> 63)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
-        }
-    }
-
     private final int ledger;
     private final BigInteger issued;
     private final long issuedPosition;
-    private final Sum balances = new Sum();
+    private final BalanceSum balances = new BalanceSum();
 
     CapturedTotals(int ledger, BigInteger issued, long issuedPosition) {
         this.ledger = ledger;
@@ -44,8 +27,8 @@ final class CapturedTotals implements AccountVisitor {
 
     /** Returns the totals at position. A transfer's legs on a ledger sum to zero, so only openings are undone. */
     Reply computeTotals(HistoryScanner scanner, long position, long capturedPosition) {
-        var capturedOpenings = new Sum();
-        var issuedOpenings = new Sum();
+        var capturedOpenings = new BalanceSum();
+        var issuedOpenings = new BalanceSum();
         UndoLog.visitAppliedOperations(scanner, position, capturedPosition, (record, operation) -> {
             if (operation.type == Operation.OPEN_ACCOUNT) {
                 capturedOpenings.add(operation.openingBalance);

@@ -21,6 +21,9 @@ final class PendingQuery {
 
     boolean hasRequestedPermit;
 
+    /** Fixed once the query has requested a permit. */
+    boolean readsArchive;
+
     /** The undecided operation that a lookup has found, or 0. */
     long awaitedPosition;
 

@@ -36,6 +36,7 @@ sealed interface Query {
                         in.readVarintAsInt());
             case Accounts.KIND -> new Accounts(position, ScopeRange.decodeList(in), in.readVarintAsInt());
             case Totals.KIND -> new Totals(position);
+            case PositionAt.KIND -> new PositionAt(position, in.readSignedVarint());
             case Log.KIND -> new Log(position, in.readVarint());
             default -> throw new MalformedDataException("unknown query kind=" + kind);
         };
@@ -85,6 +86,16 @@ sealed interface Query {
         @Override
         public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position);
+        }
+    }
+
+    /** The ledger's last position, at most position, whose time is at most timeMillis. */
+    record PositionAt(long position, long timeMillis) implements Query {
+        private static final int KIND = 6;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeByte(KIND).writeVarint(position).writeSignedVarint(timeMillis);
         }
     }
 

@@ -17,12 +17,17 @@ public final class QueryQueues {
     final QueryPermits statementPermits = new QueryPermits(1);
     final QueryPermits logPermits;
 
+    // For queries that read the archive, so that a slow one delays no query of local data.
+    final BackgroundQueue archiveQueue;
+    final QueryPermits archivePermits = new QueryPermits(1);
+
     private final List<BackgroundQueue> pageQueues;
     private int pageQueueIndex;
 
     public QueryQueues(NodeRuntime runtime) {
         statementQueue = runtime.createBackgroundQueue("query-statement");
         snapshotQueue = runtime.createBackgroundQueue("query-snapshot");
+        archiveQueue = runtime.createBackgroundQueue("query-archive");
         pageQueues = Stream.generate(() -> runtime.createBackgroundQueue("query-page"))
                 .limit(Math.min(MAX_PAGE_QUEUES, runtime.getWorkers().getWorkerCount()))
                 .toList();

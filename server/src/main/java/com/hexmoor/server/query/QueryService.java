@@ -12,8 +12,10 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -112,6 +114,26 @@ public final class QueryService {
                     .toList();
             onReply.accept(new Reply.Totals(position, totals));
         });
+    }
+
+    /** Answers with the last position through endPosition whose time is at most the request's. */
+    public void findPosition(
+            long endPosition, Request.FindPosition request, QueryCaller caller, Consumer<Reply> onReply) {
+        long nowMillis = runtime.getEpochMillis();
+        if (request.timeMillis() > nowMillis) {
+            String text = "the time is in the future; the gateway's clock shows " + Instant.ofEpochMilli(nowMillis);
+            onReply.accept(new Reply.Failure(ErrorCode.INVALID_REQUEST, text));
+            return;
+        }
+        var query = new Query.PositionAt(endPosition, request.timeMillis());
+        sendToAll(
+                listLedgers(),
+                "",
+                query,
+                caller,
+                onReply,
+                replies -> onReply.accept(Collections.max(
+                        replies, Comparator.comparingLong(reply -> ((Reply.Position) reply).position()))));
     }
 
     /** Answers with a page of the published order, which is known to be committed through endPosition. */

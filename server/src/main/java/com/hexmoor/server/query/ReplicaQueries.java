@@ -11,10 +11,14 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one replica's queries. Each waits for its position here, and all but a recent lookup then run in the background. */
 public final class ReplicaQueries {
@@ -24,10 +28,14 @@ public final class ReplicaQueries {
     /** After this wait, a log page ends before the first undecided operation. */
     private static final long FULL_LOG_PAGE_WAIT_NANOS = 200_000_000;
 
+    /** A statement on a shorter local history does not depend on the archive for a checkpoint to start from. */
+    private static final long MAX_SUMMED_BYTES = 1L << 30;
+
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
     private final SnapshotQueries snapshots;
+    private final @Nullable PastAccounts pastAccounts;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
 
     /** Each account page may need a capture of its own, whereas all waiting totals share one. */
@@ -42,6 +50,7 @@ public final class ReplicaQueries {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;
+        pastAccounts = PastAccounts.create(runtime, view.getLedger());
         snapshots = new SnapshotQueries(view, queues);
     }
 
@@ -135,8 +144,7 @@ public final class ReplicaQueries {
                 answerInBackground(
                         pending,
                         queues.statementQueue,
-                        scanner -> new StatementReader(scanner, tailFilters, ledger, statement, decidedPosition)
-                                .readPage());
+                        scanner -> readStatement(scanner, statement, decidedPosition, pending.readsArchive));
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
                 answerInBackground(
@@ -144,15 +152,90 @@ public final class ReplicaQueries {
                         queues.choosePageQueue(),
                         scanner -> LogPages.readPart(scanner, ledger, log.fromPosition(), toPosition));
             }
-            case Query.Accounts _, Query.Totals _ -> snapshots.add(pending);
+            case Query.PositionAt search ->
+                answerInBackground(
+                        pending,
+                        queues.choosePageQueue(),
+                        scanner -> new Reply.Position(
+                                Math.min(position, scanner.findPositionAtTime(search.timeMillis()))));
+            case Query.Accounts _, Query.Totals _ -> {
+                if (pastAccounts != null && pending.readsArchive) {
+                    answerFromCheckpoint(pending, pastAccounts);
+                } else {
+                    snapshots.add(pending);
+                }
+            }
         }
         return true;
     }
 
+    private Reply readStatement(
+            HistoryScanner scanner, Query.Statement statement, long readPosition, boolean readsArchive) {
+        StatementCursor start = pastAccounts != null && readsArchive
+                ? pastAccounts.findStatementStart(scanner, statement, readPosition)
+                : statement.cursor();
+        return new StatementReader(scanner, tailFilters, view.getLedger(), statement, readPosition).readPage(start);
+    }
+
+    /** If the archive fails and the later history is all local, undoing that gives the answer instead. */
+    private void answerFromCheckpoint(PendingQuery pending, PastAccounts past) {
+        History history = view.getHistory();
+        long position = pending.query.position();
+        Consumer<HistoryUnavailableException> onUnavailable = cause -> {
+            if (position >= history.getLocalPosition()) {
+                snapshots.add(pending);
+            } else {
+                failUnavailable(pending, cause);
+            }
+        };
+        if (pending.query instanceof Query.Totals) {
+            history.scan(
+                    queues.archiveQueue,
+                    scanner -> pending.encodeAnswer(() -> past.computeTotals(scanner, position)),
+                    pending::finish,
+                    onUnavailable);
+        } else if (!snapshots.serveFromCache(pending, runtime.getNanoTime())) {
+            Consumer<AccountSnapshot> onComputed = snapshot -> {
+                snapshots.addToCache(snapshot, runtime.getNanoTime());
+                snapshots.serveFromCache(pending, runtime.getNanoTime());
+            };
+            history.scan(
+                    queues.archiveQueue,
+                    scanner ->
+                            Optional.ofNullable(pending.isFinished() ? null : past.computeSnapshot(scanner, position)),
+                    snapshot -> snapshot.ifPresent(onComputed),
+                    onUnavailable);
+        }
+    }
+
+    private boolean readsArchive(Query query) {
+        History history = view.getHistory();
+        long localPosition = history.getLocalPosition();
+        return pastAccounts != null
+                && switch (query) {
+                    case Query.Lookup _ -> false;
+                    case Query.Log log -> log.fromPosition() <= localPosition;
+                    case Query.PositionAt _ -> localPosition > 0;
+                    case Query.Statement statement ->
+                        statement.cursor().position() < localPosition
+                                || (PastAccounts.mayStartAtCheckpoint(statement)
+                                        && history.getByteCount() > MAX_SUMMED_BYTES);
+                    case Query.Accounts _, Query.Totals _ ->
+                        query.position() < localPosition
+                                || pastAccounts.isOld(query.position(), view.getExecutedPosition());
+                };
+    }
+
     private boolean tryAcquirePermit(PendingQuery pending) {
+        if (!pending.hasRequestedPermit) {
+            pending.readsArchive = readsArchive(pending.query);
+        }
+        if (pending.readsArchive) {
+            return queues.archivePermits.tryAcquire(pending);
+        }
         return switch (pending.query) {
             case Query.Statement _ -> queues.statementPermits.tryAcquire(pending);
-            case Query.Log _ -> queues.logPermits.tryAcquire(pending);
+            case Query.Log _, Query.PositionAt _ -> queues.logPermits.tryAcquire(pending);
             case Query.Accounts _ -> accountPermits.tryAcquire(pending);
             default -> true;
         };
@@ -162,12 +245,15 @@ public final class ReplicaQueries {
             PendingQuery pending, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
         view.getHistory()
                 .scan(
-                        queue,
+                        pending.readsArchive ? queues.archiveQueue : queue,
                         scanner -> pending.encodeAnswer(() -> reader.apply(scanner)),
                         pending::finish,
-                        cause -> pending.fail(
-                                ErrorCode.LEDGER_UNAVAILABLE,
-                                describeReplica() + " cannot read its history: " + cause.getMessage()));
+                        cause -> failUnavailable(pending, cause));
+    }
+
+    private void failUnavailable(PendingQuery pending, HistoryUnavailableException cause) {
+        pending.fail(
+                ErrorCode.LEDGER_UNAVAILABLE, describeReplica() + " cannot read its history: " + cause.getMessage());
     }
 
     private void startLookup(PendingQuery pending, Query.Lookup lookup) {

@@ -56,7 +56,7 @@ final class SnapshotQueries {
 
     long doWork(long nowNanos) {
         if (builtSnapshot != null) {
-            cache.add(new CachedSnapshot(builtSnapshot, nowNanos + CACHE_NANOS));
+            addToCache(builtSnapshot, nowNanos);
             builtSnapshot = null;
         }
         if (!waiting.isEmpty()) {
@@ -85,7 +85,12 @@ final class SnapshotQueries {
         return deadlineNanos;
     }
 
-    private boolean serveFromCache(PendingQuery pending, long nowNanos) {
+    void addToCache(AccountSnapshot snapshot, long nowNanos) {
+        evictIfFull();
+        cache.add(new CachedSnapshot(snapshot, nowNanos + CACHE_NANOS));
+    }
+
+    boolean serveFromCache(PendingQuery pending, long nowNanos) {
         for (CachedSnapshot cached : cache) {
             if (pending.query instanceof Query.Accounts query && cached.snapshot.getPosition() == query.position()) {
                 cached.expiryNanos = nowNanos + CACHE_NANOS;
@@ -109,11 +114,15 @@ final class SnapshotQueries {
         return false;
     }
 
-    private void startSnapshot(long position) {
+    private void evictIfFull() {
         if (cache.size() == MAX_CACHED_SNAPSHOTS) {
             cache.sort(Comparator.comparingLong(cached -> cached.expiryNanos));
             cache.removeFirst();
         }
+    }
+
+    private void startSnapshot(long position) {
+        evictIfFull();
         int ledger = view.getLedger();
         var collector = new AccountSnapshot.Collector();
         startCapture(
@@ -122,7 +131,9 @@ final class SnapshotQueries {
                         .scan(
                                 queues.snapshotQueue,
                                 scanner -> new AccountSnapshot(
-                                        position, collector, new UndoLog(scanner, ledger, position, captured)),
+                                        position,
+                                        collector,
+                                        new UndoLog(scanner, ledger, position, captured)::createVisitor),
                                 snapshot -> {
                                     builtSnapshot = snapshot;
                                     isBusy = false;

@@ -44,12 +44,13 @@ final class StatementReader {
         this.ledger = ledger;
         this.query = query;
         this.readPosition = readPosition;
-        position = query.cursor().position();
-        isOpened = query.cursor().isOpened();
-        balance = query.cursor().balance();
     }
 
-    Reply readPage() {
+    /** start is the query's cursor, or a later one that precedes its time range. */
+    Reply readPage(StatementCursor start) {
+        position = start.position();
+        isOpened = start.isOpened();
+        balance = start.balance();
         long sealedPosition = Math.min(scanner.getSealedPosition(), readPosition);
         SegmentRange range = position < sealedPosition ? scanner.findSealedSegment(position + 1) : null;
         // During a replay after a restart, readPosition can be inside a sealed segment.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bloom filters of the accounts in each chunk of the history that no summary covers yet. A statement leaves them behind
- * as it scans, so that the next one skips most of that tail. Only the statement queue uses them.
+ * as it scans, so that the next one skips most of that tail. Thread-safe.
  */
 final class TailFilters {
     private static final int MAX_CHUNK_BYTES = 128 << 10;
@@ -75,17 +75,20 @@ final class TailFilters {
 
     /** Returns the first filter that ends after position, if any. */
     @Nullable
-    Filter findNextFilter(long position) {
+    synchronized Filter findNextFilter(long position) {
         var entry = filtersByLastPosition.higherEntry(position);
         return entry == null ? null : entry.getValue();
     }
 
-    void addFilter(Filter filter, long lastPosition) {
-        filter.lastPosition = lastPosition;
-        filtersByLastPosition.put(lastPosition, filter);
+    synchronized void addFilter(Filter filter, long lastPosition) {
+        Filter next = findNextFilter(filter.afterPosition);
+        if (next == null || next.afterPosition >= lastPosition) {
+            filter.lastPosition = lastPosition;
+            filtersByLastPosition.put(lastPosition, filter);
+        }
     }
 
-    void removeFiltersThrough(long position) {
+    synchronized void removeFiltersThrough(long position) {
         filtersByLastPosition.headMap(position, true).clear();
     }
 }

@@ -2,24 +2,21 @@ package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.engine.rules.AccountTerms;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The net changes to a ledger's accounts between two positions, which turn the later state into the earlier one. */
 public final class UndoLog {
-    private record Terms(long overdraftLimit, int state) {}
+    private final NetAmounts netAmounts = new NetAmounts();
 
-    /** An account whose amounts cancel out is absent. */
-    private final Long2LongHashMap netAmounts = new Long2LongHashMap(0);
-
-    private final Long2ObjectHashMap<Terms> earlierTerms = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<AccountTerms> earlierTerms = new Long2ObjectHashMap<>();
     private final LongHashSet openedAccounts = new LongHashSet();
 
     /** Reads the operations in (afterPosition, toPosition], which must be decided. */
@@ -80,12 +77,12 @@ public final class UndoLog {
     public AccountVisitor createVisitor(AccountVisitor target) {
         return (number, balance, overdraftLimit, state) -> {
             if (!isOpenedLater(number)) {
-                Terms terms = earlierTerms.get(number);
+                AccountTerms terms = earlierTerms.get(number);
                 target.visitAccount(
                         number,
-                        balance - netAmounts.get(number),
-                        terms == null ? overdraftLimit : terms.overdraftLimit,
-                        terms == null ? state : terms.state);
+                        balance - netAmounts.getAmount(number),
+                        terms == null ? overdraftLimit : terms.overdraftLimit(),
+                        terms == null ? state : terms.state());
             }
         };
     }
@@ -94,19 +91,8 @@ public final class UndoLog {
         if (operation.type == Operation.OPEN_ACCOUNT) {
             openedAccounts.add(operation.account);
         } else if (operation.type == Operation.UPDATE_ACCOUNT && !earlierTerms.containsKey(operation.account)) {
-            int state = record.previousTerms < 0 ? Operation.STATE_FROZEN : Operation.STATE_OPEN;
-            earlierTerms.put(operation.account, new Terms(record.previousTerms & Long.MAX_VALUE, state));
+            earlierTerms.put(operation.account, AccountTerms.decode(record.previousTerms));
         }
-        for (int leg = 0; leg < operation.legCount; leg++) {
-            if (operation.legLedgers[leg] == ledger && accounts.test(operation.legAccounts[leg])) {
-                long account = operation.legAccounts[leg];
-                long netAmount = netAmounts.get(account) + operation.legAmounts[leg];
-                if (netAmount == 0) {
-                    netAmounts.remove(account);
-                } else {
-                    netAmounts.put(account, netAmount);
-                }
-            }
-        }
+        netAmounts.addLegs(operation, ledger, accounts);
     }
 }

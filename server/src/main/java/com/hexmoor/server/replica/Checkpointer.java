@@ -62,6 +62,7 @@ final class Checkpointer {
         slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
         checkpointPosition = engine.getCursor().position();
         checkpointDecidedPosition = engine.getDecidedPosition();
+        history.retainAfter(checkpointDecidedPosition);
         checkpointedOperationPosition = engine.getLastOperationPosition();
         scheduleNext();
     }
@@ -151,6 +152,7 @@ final class Checkpointer {
                     completedCount++;
                     checkpointPosition = historyPosition;
                     checkpointDecidedPosition = decidedPosition;
+                    history.retainAfter(decidedPosition);
                     attempt = null;
                     scheduleNext();
                 });

@@ -138,7 +138,7 @@ class QueryAnswersTest {
         replica.getHistory()
                 .scan(
                         cluster.zones.getFirst().getRunningProcess().createBackgroundQueue("test"),
-                        scanner -> new AccountSnapshot(0, collector, new UndoLog(scanner, 0, 0, 0)),
+                        scanner -> new AccountSnapshot(0, collector, new UndoLog(scanner, 0, 0, 0)::createVisitor),
                         snapshots::add,
                         cause -> {
                             throw cause;

@@ -94,7 +94,9 @@ public final class HistoryBenchmark {
     }
 
     static int computeOutcome(long recordPosition) {
-        return recordPosition % REJECTED_STRIDE == 0 ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) recordPosition & 63) : Outcome.COMMITTED;
+        return recordPosition % REJECTED_STRIDE == 0
+                ? Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, (int) recordPosition & 63)
+                : Outcome.COMMITTED;
     }
 
     private long doWork(long nowNanos) {

@@ -43,6 +43,43 @@ class ClientCommandsTest {
     }
 
     @Test
+    void cutoffSelectsAPastState() throws IOException, InterruptedException {
+        long payer = SharedCluster.openAccount("USD", 100);
+        long payee = SharedCluster.openAccount("USD", 0);
+        JsonNode first = runCommand("submit", writeFile(formatTransfer(UUID.randomUUID(), payer, payee, 60)))
+                .parseLines()
+                .getFirst();
+        String position = first.path("position").asText();
+        // The second transfer needs a later time.
+        Thread.sleep(20);
+        runCommand("submit", writeFile(formatTransfer(UUID.randomUUID(), payer, payee, 1)))
+                .assertSuccess();
+
+        for (String cutoff :
+                List.of("--position=" + position, "--at=" + first.path("time").asText())) {
+            assertThat(runCommand("accounts", "export", cutoff)
+                            .assertSuccess()
+                            .output()
+                            .lines())
+                    .contains("USD," + payer + ",40,0,open");
+        }
+        assertThat(getTexts(
+                        runCommand("totals", "--position", position)
+                                .assertSuccess()
+                                .parseLines(),
+                        "position"))
+                .containsOnly(position);
+        assertThat(getTexts(
+                        runCommand("log", "export", "--from", position, "--to", position)
+                                .parseLines(),
+                        "position"))
+                .containsExactly(position);
+        runCommand("totals", "--at", "2999-01-01").assertFailure("the time is in the future");
+        runCommand("totals", "--position", Long.MAX_VALUE).assertFailure("--position must be from 0 to");
+        runCommand("log", "export", "--to", position, "--follow").assertFailure("exclude each other");
+    }
+
+    @Test
     void clientFileAloneIsEnough() throws IOException {
         Files.copy(SharedCluster.getDirectory().resolve("client.toml"), directory.resolve("client.toml"));
 

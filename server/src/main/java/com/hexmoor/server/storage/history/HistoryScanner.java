@@ -89,6 +89,22 @@ public final class HistoryScanner {
         return record;
     }
 
+    /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
+    public long findPositionAtTime(long timeMillis) {
+        long number = store.catalog.findFirst(0, sealed.segmentCount(), range -> range.lastTimeMillis() > timeMillis);
+        SegmentRange range = number < sealed.segmentCount() ? readSegmentRange(number) : null;
+        long found = range == null ? sealed.lastPosition() : range.afterPosition();
+        for (long high = range == null ? endMark.position() : range.lastPosition(); found < high; ) {
+            long middle = (found + high + 1) >>> 1;
+            if (seekPosition(middle) && record.timeMillis <= timeMillis) {
+                found = record.position;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return found;
+    }
+
     /** Returns whether the current record is the last of its block. */
     public boolean isAtBlockEnd() {
         return index == block.getCount() - 1;

@@ -1,0 +1,28 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.Operation;
+import java.util.function.LongPredicate;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The sums of the legs on one ledger's accounts, wrapped to 64 bits. An account whose legs cancel out takes no memory. */
+final class NetAmounts {
+    private final Long2LongHashMap amountsByAccount = new Long2LongHashMap(0);
+
+    void addLegs(Operation operation, int ledger, LongPredicate accounts) {
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            long account = operation.legAccounts[leg];
+            if (operation.legLedgers[leg] == ledger && accounts.test(account)) {
+                long netAmount = amountsByAccount.get(account) + operation.legAmounts[leg];
+                if (netAmount == 0) {
+                    amountsByAccount.remove(account);
+                } else {
+                    amountsByAccount.put(account, netAmount);
+                }
+            }
+        }
+    }
+
+    long getAmount(long account) {
+        return amountsByAccount.get(account);
+    }
+}

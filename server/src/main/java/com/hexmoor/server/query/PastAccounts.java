@@ -1,0 +1,121 @@
+package com.hexmoor.server.query;
+
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationKind;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.engine.rules.AccountTerms;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.server.storage.history.HistoryScanner;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a ledger's accounts at an old position from the common checkpoint before it, so that the cost depends neither
+ * on the history before that checkpoint nor on the history after the position. Methods block on the archive.
+ */
+final class PastAccounts {
+    /** A statement sums this many summaries faster than it reads a checkpoint. */
+    private static final int MAX_SUMMED_SEGMENTS = 8;
+
+    private final int ledger;
+    private final CommonCheckpoints checkpoints;
+    private final long intervalPositions;
+
+    private PastAccounts(NodeRuntime runtime, int ledger, Archive archive) {
+        this.ledger = ledger;
+        checkpoints =
+                new CommonCheckpoints(archive, runtime.getCluster().ledgers().get(ledger));
+        intervalPositions =
+                CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings());
+    }
+
+    /** Returns null if the cluster has no archive. */
+    static @Nullable PastAccounts create(NodeRuntime runtime, int ledger) {
+        Archive archive = runtime.getArchive();
+        return archive == null ? null : new PastAccounts(runtime, ledger, archive);
+    }
+
+    /** Returns whether a checkpoint is nearer to position than the current accounts are. */
+    boolean isOld(long position, long executedPosition) {
+        return executedPosition - position > intervalPositions;
+    }
+
+    AccountSnapshot computeSnapshot(HistoryScanner scanner, long position) {
+        long checkpointPosition = checkpoints.findAtOrBefore(position);
+        var collector = new AccountSnapshot.Collector();
+        checkpoints.readAccounts(checkpointPosition, collector);
+        var netAmounts = new NetAmounts();
+        var updates = new Long2ObjectHashMap<AccountTerms>();
+        var unchanged = new AccountTerms(Operation.UNCHANGED, Operation.UNCHANGED);
+        UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
+            if (operation.type == OperationKind.OPEN_ACCOUNT) {
+                collector.visitAccount(
+                        operation.account, operation.openingBalance, operation.overdraftLimit, operation.state);
+            } else if (operation.type == OperationKind.UPDATE_ACCOUNT) {
+                AccountTerms earlier = updates.getOrDefault(operation.account, unchanged);
+                updates.put(operation.account, earlier.applyUpdate(operation.overdraftLimit, operation.state));
+            }
+            netAmounts.addLegs(operation, ledger, _ -> true);
+        });
+        return new AccountSnapshot(position, collector, target -> (number, balance, overdraftLimit, state) -> {
+            AccountTerms update = updates.getOrDefault(number, unchanged);
+            AccountTerms terms =
+                    new AccountTerms(overdraftLimit, state).applyUpdate(update.overdraftLimit(), update.state());
+            target.visitAccount(number, balance + netAmounts.getAmount(number), terms.overdraftLimit(), terms.state());
+        });
+    }
+
+    /** A transfer's legs on a ledger sum to zero, so only openings are added. */
+    Reply computeTotals(HistoryScanner scanner, long position) {
+        long checkpointPosition = checkpoints.findAtOrBefore(position);
+        var balances = new BalanceSum();
+        BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
+        var openings = new BalanceSum();
+        UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
+            if (operation.type == OperationKind.OPEN_ACCOUNT) {
+                openings.add(operation.openingBalance);
+                balances.add(operation.openingBalance);
+            }
+        });
+        var total = new Reply.LedgerTotal(
+                ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
+        return new Reply.Totals(position, List.of(total));
+    }
+
+    static boolean mayStartAtCheckpoint(Query.Statement query) {
+        return query.cursor().position() == 0 && query.fromTimeMillis() > 0;
+    }
+
+    /** Returns the account's state at a checkpoint before the statement's time range, or else the statement's own cursor. */
+    StatementCursor findStatementStart(HistoryScanner scanner, Query.Statement query, long readPosition) {
+        if (!mayStartAtCheckpoint(query)) {
+            return query.cursor();
+        }
+        long position = Math.min(
+                scanner.findPositionAtTime(query.fromTimeMillis() - 1),
+                Math.min(readPosition, scanner.getSealedPosition()));
+        if (position == 0 || scanner.findSealedSegment(position).number() <= MAX_SUMMED_SEGMENTS) {
+            return query.cursor();
+        }
+        try {
+            long checkpointPosition = checkpoints.findAtOrBefore(position);
+            var start = new AtomicReference<>(new StatementCursor(checkpointPosition, false, 0));
+            checkpoints.readAccounts(checkpointPosition, (number, balance, _, _) -> {
+                if (number == query.account()) {
+                    start.set(new StatementCursor(checkpointPosition, true, balance));
+                }
+            });
+            return Objects.requireNonNull(start.get());
+        } catch (ArchiveException unreadable) {
+            // The summaries give the same balance, more slowly.
+            return query.cursor();
+        }
+    }
+}

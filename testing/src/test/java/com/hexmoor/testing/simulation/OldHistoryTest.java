@@ -1,0 +1,141 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Queries and retries on a cluster whose nodes delete every segment that the archive has. */
+class OldHistoryTest {
+    private static final long ACCOUNT = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "history_segment_bytes", "4096",
+            "history_local_bytes", "0",
+            "checkpoint_interval_millis", "500",
+            "common_checkpoint_positions", "256"));
+    private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
+    private final FinalAudit audit = new FinalAudit(cluster.context, cluster.workload.getAdmin());
+    private final List<LogEntry> log;
+
+    OldHistoryTest() {
+        for (int round = 0; round < 30; round++) {
+            cluster.submitTransfers(100);
+            cluster.context.getScheduler().runFor(SECOND);
+        }
+        cluster.context.getScheduler().runFor(5 * SECOND);
+        log = audit.readLog();
+        assertThat(cluster.getMachine("ledger-usd-0").getDisk().listPaths())
+                .filteredOn(path -> path.endsWith(".segment"))
+                .hasSizeLessThan(3);
+    }
+
+    @Test
+    void findsTheLastPositionAtATime() {
+        for (int index = 0; index < log.size(); index += 97) {
+            for (long timeMillis : List.of(getTimeMillis(log.get(index)) - 1, getTimeMillis(log.get(index)))) {
+                long expected = log.stream()
+                        .filter(entry -> getTimeMillis(entry) <= timeMillis)
+                        .count();
+                assertThat(send(new Request.FindPosition(timeMillis))).isEqualTo(new Reply.Position(expected));
+            }
+        }
+    }
+
+    /** The audit compares the accounts and totals with a serial execution. */
+    @Test
+    void cutoffNeedsNeitherEarlierNorLaterSegments() {
+        Map<String, byte[]> intact = new TreeMap<>(archive.getObjects());
+        List<String> segments = listSegmentKeys();
+        segments.subList(segments.size() / 3, 2 * segments.size() / 3).clear();
+        segments.forEach(archive.getObjects()::remove);
+        restartReplicas();
+
+        long position = log.size() / 2;
+        assertThat(send(new Request.ListAccounts(position, 0, 0, 1000, ""))).isInstanceOf(Reply.Accounts.class);
+        assertThat(send(new Request.ReadTotals(position, 0, ""))).isInstanceOf(Reply.Totals.class);
+
+        archive.getObjects().putAll(intact);
+        audit.auditCluster();
+    }
+
+    @Test
+    void statementFromATimeNeedsNoEarlierSummaries() {
+        long fromTimeMillis = getTimeMillis(log.get(log.size() * 3 / 4));
+        List<Reply.Entry> expected = readStatement(0).stream()
+                .filter(entry -> entry.timeMillis() >= fromTimeMillis)
+                .toList();
+        String secondSegment = listSegmentKeys().get(1).replace(".segment", "");
+        archive.getObjects().keySet().removeIf(key -> key.startsWith(secondSegment));
+        restartReplicas();
+        assertThat(readStatement(fromTimeMillis)).isNotEmpty().isEqualTo(expected);
+    }
+
+    @Test
+    void lostArchiveDelaysOldRetriesButNoFreshTransfer() {
+        restartReplicas();
+        Map<String, byte[]> intact = new TreeMap<>(archive.getObjects());
+        archive.getObjects().keySet().removeIf(key -> key.endsWith(".segment"));
+        cluster.submitTransfers(100);
+        cluster.requireFinished(SECOND);
+
+        cluster.workload.submitOperations(
+                cluster.workload.getAdmin(), List.of(log.get(500).operation()));
+        cluster.context.getScheduler().runFor(3 * SECOND);
+        assertThat(cluster.workload.isFinished()).isFalse();
+
+        intact.forEach(archive.getObjects()::putIfAbsent);
+        cluster.requireFinished(30 * SECOND);
+        audit.auditCluster();
+    }
+
+    /** Empties the caches. */
+    private void restartReplicas() {
+        for (SimulatedMachine machine :
+                cluster.context.findMachines(node -> !node.ledgers().isEmpty())) {
+            machine.crash();
+            machine.start(NodeFactory::createNode);
+        }
+        cluster.context.getScheduler().runFor(5 * SECOND);
+    }
+
+    private List<String> listSegmentKeys() {
+        return archive.getObjects().keySet().stream()
+                .filter(key -> key.startsWith("ledgers/USD/history/") && key.endsWith(".segment"))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private List<Reply.Entry> readStatement(long fromTimeMillis) {
+        var entries = new ArrayList<Reply.Entry>();
+        String cursor = "";
+        do {
+            var page = (Reply.Statement) send(
+                    new Request.ReadStatement(Request.LATEST, 0, ACCOUNT, fromTimeMillis, Long.MAX_VALUE, cursor, 500));
+            entries.addAll(page.entries());
+            cursor = page.nextCursor();
+        } while (!cursor.isEmpty());
+        return entries;
+    }
+
+    private Reply send(Request request) {
+        return audit.sendRequests(List.of(request)).getFirst();
+    }
+
+    private static long getTimeMillis(LogEntry entry) {
+        return Objects.requireNonNull(entry.result().time()).toEpochMilli();
+    }
+}
