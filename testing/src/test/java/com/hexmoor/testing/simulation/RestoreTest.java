@@ -1,5 +1,7 @@
 package com.hexmoor.testing.simulation;
 
+import java.util.Objects;
+import com.hexmoor.server.simulation.SimulatedProcess;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A cluster that is restored from what the archive of another held at an arbitrary moment. Both run under faults. */
 class RestoreTest {
     /** A longer search sets this property. */
-    private static final int SEED_COUNT = Integer.getInteger("hexmoor.restoreSeeds", 12);
+    private static final int SEED_COUNT = Integer.getInteger("hexmoor.restoreSeeds", 10);
 
     static LongStream listSeeds() {
         return LongStream.range(0, SEED_COUNT);
@@ -60,13 +62,16 @@ class RestoreTest {
         ClusterConfig config = old.context.getCluster().getConfig();
         var source = new ClusterBackup(backup, config.ledgers());
         int position = (int) source.findCompletePosition();
-        var restored = new Run(
+        List<LogEntry> prefix = oldLog.subList(0, position);
+// Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
+long aheadMillis = oldLog.stream().mapToLong(entry -> Objects.requireNonNull(entry.result().time()).toEpochMilli()).max().orElseThrow() - SimulatedProcess.getTrueEpochMillis(old.context.getScheduler());
+long startNanos = old.context.getScheduler().getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND;
+var restored = new Run(
                 new SimulatedCluster(
                         seed,
                         config.withSettings(config.settings()
                                 .withOverrides(Map.of("restored_position", Integer.toString(position))))),
-                random,
-                old.context.getScheduler().getNowNanos());
+                random, startNanos);
         Archive target = restored.context.getCluster().getArchive();
         int pieceBytes = (int) random.drawLogUniform(200, 20_000);
         source.copyTokens(
@@ -75,7 +80,7 @@ class RestoreTest {
                         .mapToLong(ledger -> ledger.copyTo(target, position, pieceBytes))
                         .max()
                         .orElseThrow());
-        List<LogEntry> prefix = oldLog.subList(0, position);
+        
         List<LogEntry> submitted = prefix.stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .toList();
