@@ -54,8 +54,20 @@ final class FeedClient {
         restartsPublication = true;
     }
 
-    /** Handles one section of a message from relay. */
-    void onSection(Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
+    /** Handles one section of a message from relay. replica is null while it loads, and has no subscription then. */
+    void onSection(@Nullable Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
+        if (kind == FeedProtocol.SET_PUBLISHING) {
+            subscribers.remove(relay);
+            if (message.readBoolean()) {
+                subscribers.add(relay);
+                restartsPublication = true;
+            }
+        } else if (replica != null) {
+            onReplicaSection(replica, relay, kind, message, nowNanos);
+        }
+    }
+
+    private void onReplicaSection(Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
         switch (kind) {
             case FeedProtocol.SLICE -> {
                 LogCursor start = LogCursor.decode(message);
@@ -101,13 +113,6 @@ final class FeedClient {
                     nextSubscribeNanos = nowNanos + RESUBSCRIBE_INTERVAL_NANOS;
                 }
                 source = current ? null : source;
-            }
-            case FeedProtocol.SET_PUBLISHING -> {
-                subscribers.remove(relay);
-                if (message.readBoolean()) {
-                    subscribers.add(relay);
-                    restartsPublication = true;
-                }
             }
             case FeedProtocol.DIVERGED ->
                 throw new CorruptDataException(

@@ -50,10 +50,11 @@ public final class LedgerNode implements Node {
         long nowNanos = runtime.getNanoTime();
         int type = message.readByte();
         if (type == MessageType.FEED) {
-            relays.onFeed(link, message, nowNanos, (relay, kind, ledger, body) -> {
-                ReplicaHost host = getHost(ledger);
-                host.run(replica -> host.feed.onSection(replica, relay, kind, body, nowNanos));
-            });
+            relays.onFeed(
+                    link,
+                    message,
+                    nowNanos,
+                    (relay, kind, ledger, body) -> getHost(ledger).onFeedSection(relay, kind, body, nowNanos));
             return;
         }
         switch (type) {
@@ -102,7 +103,7 @@ public final class LedgerNode implements Node {
         boolean diskLow = freeDiskBytes < diskReserveBytes;
         boolean diskFull = freeDiskBytes < diskReserveBytes / 4;
         if (!diskFull) {
-            hosts.forEach(host -> parallelInputs.addRunner(host.getReplica().input));
+            hosts.forEach(host -> host.addInput(parallelInputs));
             parallelInputs.executeInputs(nowNanos);
         }
         for (int index = 0; index < hosts.size(); index++) {
@@ -130,10 +131,7 @@ public final class LedgerNode implements Node {
         return new NodeStatus(
                 freeDiskBytes >= diskReserveBytes && hosts.stream().allMatch(ReplicaHost::isReady),
                 false,
-                hosts.stream()
-                        .mapToLong(host -> host.getReplica().getExecutedPosition())
-                        .min()
-                        .orElse(0),
+                hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).min().orElse(0),
                 hosts.stream().map(ReplicaHost::getStatus).toList(),
                 problems);
     }
@@ -151,7 +149,7 @@ public final class LedgerNode implements Node {
     private long addReports(long nowNanos) {
         long progress = 0;
         for (int index = 0; index < hosts.size(); index++) {
-            progress += hosts.get(index).getReplica().getExecutedPosition();
+            progress += hosts.get(index).getExecutedPosition();
         }
         return relays.addReportsIfDue(
                 progress, ledger -> getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes), nowNanos);
@@ -159,8 +157,8 @@ public final class LedgerNode implements Node {
 
     private void sendDurablePositions() {
         var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
-        hosts.forEach(host ->
-                message.writeVarint(host.ledger).writeVarint(host.getReplica().getDurablePosition()));
+        hosts.forEach(host -> message.writeVarint(host.ledger)
+                .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
         sendToSequencers(message);
         if (!hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(

@@ -7,12 +7,15 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.history.HistoryVolume;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What all replicas of a node share.
  *
  * @param transferLinks for catch-up and snapshots, so that their large replies delay no outcome
  * @param fileQueue for work on the files of a generation that no open replica uses
+ * @param loadQueues for loading checkpoints side by side
  */
 record NodeServices(
         HeapBudget memory,
@@ -21,7 +24,8 @@ record NodeServices(
         TransferQueue transfers,
         QueryQueues queryQueues,
         HistoryVolume historyVolume,
-        BackgroundQueue fileQueue) {
+        BackgroundQueue fileQueue,
+        List<BackgroundQueue> loadQueues) {
     static NodeServices create(NodeRuntime runtime) {
         return new NodeServices(
                 new HeapBudget(runtime),
@@ -30,6 +34,9 @@ record NodeServices(
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
                 new HistoryVolume(runtime),
-                runtime.createBackgroundQueue("generations"));
+                runtime.createBackgroundQueue("generations"),
+                Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))
+                        .limit(runtime.getWorkers().getWorkerCount())
+                        .toList());
     }
 }

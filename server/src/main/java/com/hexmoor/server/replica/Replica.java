@@ -3,7 +3,6 @@ package com.hexmoor.server.replica;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.plan.HistoryIdRecords;
-import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.query.SegmentSummary;
@@ -63,18 +62,19 @@ final class Replica implements ReplicaView {
     private boolean syncing;
     private long nextSyncNanos;
 
-    /** Loads the last checkpoint; throws {@link CorruptDataException} if the files fail their checks. */
-    Replica(NodeRuntime runtime, int ledger, ReplicaDirectory directory, NodeServices services) {
+    /** Throws {@link CorruptDataException} if the files fail their checks. */
+    Replica(
+            NodeRuntime runtime,
+            int ledger,
+            ReplicaDirectory directory,
+            NodeServices services,
+            LoadedCheckpoint loaded) {
 
         this.ledger = ledger;
         HeapBudget.Share memory = services.memory().getShare(ledger);
 
-        var accounts = new Accounts(runtime);
-        checkpoints = new CheckpointStore(runtime, directory.getDirectory(ReplicaPart.CHECKPOINTS));
-        accounts.reserveCapacity(checkpoints.countAccounts());
-        byte[] stored = checkpoints.load(accounts::restoreAccount);
-        Checkpointer.Metadata metadata = stored == null ? null : Checkpointer.Metadata.decode(stored);
-        accounts.markCheckpointed();
+        checkpoints = loaded.store();
+        Checkpointer.Metadata metadata = loaded.metadata();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
 
         history = new History(
@@ -95,7 +95,7 @@ final class Replica implements ReplicaView {
             history.close();
             throw exception;
         }
-        engine = new LedgerEngine(runtime, ledger, accounts, history, idIndex);
+        engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
         try {
             if (metadata != null) {
                 engine.restoreState(new ByteReader(metadata.engineState()));

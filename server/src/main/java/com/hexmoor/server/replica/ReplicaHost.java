@@ -4,13 +4,16 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.backup.RestoreLoader;
+import com.hexmoor.server.replica.input.ParallelInputs;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.recovery.SiblingStatus;
 import com.hexmoor.server.replica.snapshot.SnapshotClient;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
@@ -21,12 +24,18 @@ import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
 final class ReplicaHost {
+    private static final ReplicaReport LOADING_REPORT =
+            new ReplicaReport(0, false, false, List.of(), List.of(), 0, Long.MAX_VALUE);
+
     final int ledger;
     final FeedClient feed;
 
@@ -37,13 +46,15 @@ final class ReplicaHost {
     private final String code;
     private final ReplicaDirectory directory;
     private final SnapshotClient snapshots;
-    /** Null only while its successor opens, so that the heap never holds both. */
+    /** Null while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
 
     private DurabilityTarget durabilityTarget;
     /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
     private boolean hasReachedTarget;
 
+    private boolean isDeleted;
+    private boolean wasReady;
     private long rebuildCount;
     private long snapshotCount;
 
@@ -61,8 +72,18 @@ final class ReplicaHost {
         new ReplicaMetrics(runtime, code, this).registerMetrics();
     }
 
-    Replica getReplica() {
-        return Objects.requireNonNull(replica);
+    Optional<Replica> findReplica() {
+        return Optional.ofNullable(replica);
+    }
+
+    long getExecutedPosition() {
+        return replica == null ? 0 : replica.getExecutedPosition();
+    }
+
+    void addInput(ParallelInputs inputs) {
+        if (replica != null) {
+            inputs.addRunner(replica.input);
+        }
     }
 
     long getRebuildCount() {
@@ -76,42 +97,59 @@ final class ReplicaHost {
     /** Ends this node's copy of the ledger for good. */
     void deleteReplica() {
         snapshots.cancel("the ledger has moved");
-        getReplica().close();
-        feed.reset();
+        isDeleted = true;
         runtime.removeMetrics("ledger", code);
+        if (replica != null) {
+            closeReplica();
+        }
+        // The queue orders the deletion after a load in progress.
         directory.startGeneration();
-        services.fileQueue().execute(directory.takeDeletionTask(), () -> {});
+        getLoadQueue().execute(directory.takeDeletionTask(), () -> {});
     }
 
-    /** Runs action on the replica, and starts a rebuild if it finds corruption. */
-    void run(Consumer<Replica> action) {
+    void onFeedSection(RelayConnection relay, int kind, ByteReader body, long nowNanos) {
         try {
-            action.accept(getReplica());
+            feed.onSection(replica, relay, kind, body, nowNanos);
+        } catch (CorruptDataException cause) {
+            rebuild(cause);
+        }
+    }
+
+    /** Runs action on the replica unless it is loading, and starts a rebuild if it finds corruption. */
+    private void run(Consumer<Replica> action) {
+        try {
+            if (replica != null) {
+                action.accept(replica);
+            }
         } catch (CorruptDataException cause) {
             rebuild(cause);
         }
     }
 
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
+        Replica current = replica;
+        if (current == null) {
+            return Long.MAX_VALUE;
+        }
         try {
-            hasReachedTarget |= getReplica().getDurablePosition() >= durabilityTarget.getPosition();
-            getReplica().expediteSync(durabilityTarget.getPosition());
-            long deadline = getReplica().doWork(nowNanos, diskFull);
-            feed.publish(getReplica());
-
+            hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
+            current.expediteSync(durabilityTarget.getPosition());
+            long deadline = current.doWork(nowNanos, diskFull);
+            feed.publish(current);
             cleanup.doWork(nowNanos, isDurable(), diskLow);
-            deadline = Math.min(deadline, feed.maintainSubscription(getReplica(), preferredRelay, nowNanos));
-            if (snapshots.doWork(nowNanos, getReplica().catchUp, getHistoryBytes(), diskLow)) {
+            if (snapshots.doWork(nowNanos, current.catchUp, getHistoryBytes(), diskLow)) {
                 installSnapshot();
-                return nowNanos;
+                return Long.MAX_VALUE;
             }
-            RestoreLoader restore = getReplica().restore;
-            if (restore != null) {
-                deadline =
-                        Math.min(deadline, restore.doWork(nowNanos, getReplica().isRecovering(), snapshots));
+            if (current.restore != null) {
+                deadline = Math.min(deadline, current.restore.doWork(nowNanos, current.isRecovering(), snapshots));
             }
-            getReplica().catchUp.setSuspended(snapshots.isCopying());
-            return deadline;
+            current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
+            if (!wasReady && isReady()) {
+                wasReady = true;
+                runtime.log(Level.INFO, "replica_ready", "ledger", code, "position", current.getExecutedPosition());
+            }
+            return Math.min(deadline, feed.maintainSubscription(current, preferredRelay, nowNanos));
         } catch (CorruptDataException cause) {
             rebuild(cause);
             return nowNanos;
@@ -169,20 +207,27 @@ final class ReplicaHost {
     }
 
     ReplicaReport createReport(boolean hasDiskSpace) {
-        return getReplica().createReport(hasDiskSpace && isDurable());
+        return replica == null ? LOADING_REPORT : replica.createReport(hasDiskSpace && isDurable());
     }
 
     boolean isReady() {
-        return isDurable() && feed.isCaughtUp(getReplica().getExecutedPosition());
+        return isDurable() && feed.isCaughtUp(getExecutedPosition());
     }
 
     NodeStatus.Replica getStatus() {
+        if (replica == null) {
+            return new NodeStatus.Replica(code, 0, 0, 0);
+        }
         LedgerEngine engine = getReplica().engine;
         return new NodeStatus.Replica(
                 code, engine.getDecidedPosition(), engine.getStateHash(), engine.getUndecidedCount());
     }
 
     void addProblems(List<String> problems, long nowNanos) {
+        if (replica == null) {
+            problems.add(code + " is loading its checkpoint");
+            return;
+        }
         RestoreLoader restore = getReplica().restore;
         if (restore != null && restore.getProblem() != null) {
             problems.add(code + " cannot load its restored state: " + restore.getProblem());
@@ -215,31 +260,73 @@ final class ReplicaHost {
         return getReplica().getHistory().getByteCount();
     }
 
+    private Replica getReplica() {
+        return Objects.requireNonNull(replica);
+    }
+
+    private BackgroundQueue getLoadQueue() {
+        return services.loadQueues().get(ledger % services.loadQueues().size());
+    }
+
+    /** Loads the checkpoint in path in the background, and passes it to open. onCorrupt handles a failure of either. */
+    private void loadReplica(
+            String path, Function<LoadedCheckpoint, Replica> open, Consumer<CorruptDataException> onCorrupt) {
+        getLoadQueue()
+                .<Supplier<LoadedCheckpoint>>compute(
+                        () -> {
+                            try {
+                                LoadedCheckpoint loaded = LoadedCheckpoint.load(runtime, path);
+                                return () -> loaded;
+                            } catch (CorruptDataException cause) {
+                                return () -> {
+                                    throw cause;
+                                };
+                            }
+                        },
+                        result -> {
+                            try {
+                                if (!isDeleted) {
+                                    replica = open.apply(result.get());
+                                    runtime.log(
+                                            Level.INFO,
+                                            "replica_opened",
+                                            "ledger",
+                                            code,
+                                            "position",
+                                            replica.getExecutedPosition());
+                                }
+                            } catch (CorruptDataException cause) {
+                                onCorrupt.accept(cause);
+                            }
+                        });
+    }
+
     private void openReplica() {
-        try {
-            replica = createReplica();
-        } catch (CorruptDataException cause) {
-            startRebuild(cause);
-        }
+        loadReplica(directory.getDirectory(ReplicaPart.CHECKPOINTS), this::createReplica, this::startRebuild);
     }
 
     private void closeReplica() {
         snapshots.cancel("the replica rebuilds");
         getReplica().close();
         replica = null;
+        wasReady = false;
         feed.reset();
     }
 
     private void installSnapshot() {
         closeReplica();
-        try {
-            replica = directory.adoptNextGeneration(this::createReplica);
-            snapshotCount++;
-            runtime.log(Level.INFO, "snapshot_installed", "ledger", code, "position", replica.getExecutedPosition());
-        } catch (CorruptDataException cause) {
-            snapshots.rejectCopy(String.valueOf(cause.getMessage()));
-            openReplica();
-        }
+        loadReplica(
+                directory.getNextGeneration().getDirectory(ReplicaPart.CHECKPOINTS),
+                loaded -> {
+                    Replica installed = directory.adoptNextGeneration(() -> createReplica(loaded));
+                    snapshotCount++;
+                    runtime.log(Level.INFO, "snapshot_installed", "ledger", code);
+                    return installed;
+                },
+                cause -> {
+                    snapshots.rejectCopy(String.valueOf(cause.getMessage()));
+                    openReplica();
+                });
     }
 
     private void rebuild(CorruptDataException cause) {
@@ -253,10 +340,10 @@ final class ReplicaHost {
         hasReachedTarget = false;
         durabilityTarget = new DurabilityTarget(runtime);
         directory.startGeneration();
-        replica = createReplica();
+        openReplica();
     }
 
-    private Replica createReplica() {
-        return new Replica(runtime, ledger, directory, services);
+    private Replica createReplica(LoadedCheckpoint loaded) {
+        return new Replica(runtime, ledger, directory, services, loaded);
     }
 }

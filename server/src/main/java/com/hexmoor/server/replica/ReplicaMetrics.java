@@ -3,50 +3,39 @@ package com.hexmoor.server.replica;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.ids.IdIndex.Statistics;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** The metrics of one hosted ledger. They follow its host from one open replica to the next. */
 record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
     void registerMetrics() {
         register("snapshots_total", "Snapshots copied and installed.", host::getSnapshotCount);
-        register(
-                "executed_position",
-                "The last position executed.",
-                () -> host.getReplica().getExecutedPosition());
+        register("executed_position", "The last position executed.", replica -> replica.getExecutedPosition());
         register(
                 "decided_position",
                 "The position through which all is decided.",
-                () -> host.getReplica().getDecidedPosition());
+                replica -> replica.getDecidedPosition());
         register(
                 "durable_position",
                 "The position through which the history is durable.",
-                () -> host.getReplica().getDurablePosition());
-        register(
-                "decided_total",
-                "Operations decided.",
-                () -> host.getReplica().engine.getDecidedCount());
+                replica -> replica.getDurablePosition());
+        register("decided_total", "Operations decided.", replica -> replica.engine.getDecidedCount());
         register(
                 "waiting_transfers",
                 "Executed operations that are undecided.",
-                () -> host.getReplica().engine.getUndecidedCount());
+                replica -> replica.engine.getUndecidedCount());
         register(
                 "deferred_reads_total",
                 "Queue entries published in chains.",
-                () -> host.getReplica().engine.getPublishedEntryCount());
+                replica -> replica.engine.getPublishedEntryCount());
         register(
                 "repair_rounds_total",
                 "Rounds of direct requests for outcomes.",
-                () -> host.getReplica().repair.getRoundCount());
-        register(
-                "checkpoints_total",
-                "Checkpoints completed.",
-                () -> host.getReplica().checkpointer.getCompletedCount());
+                replica -> replica.repair.getRoundCount());
+        register("checkpoints_total", "Checkpoints completed.", replica -> replica.checkpointer.getCompletedCount());
         register("rebuilds_total", "Rebuilds after a failed integrity check.", () -> host.getRebuildCount());
         registerIdMetrics();
-        register(
-                "inbox_bytes",
-                "Received input that is not yet executed.",
-                () -> host.getReplica().inbox.getByteCount());
+        register("inbox_bytes", "Received input that is not yet executed.", replica -> replica.inbox.getByteCount());
     }
 
     private void registerIdMetrics() {
@@ -65,12 +54,17 @@ record ReplicaMetrics(NodeRuntime runtime, String code, ReplicaHost host) {
         register(
                 "id_check_delay_seconds",
                 "How long the oldest unfinished cold check has waited.",
-                () -> host.getReplica().idIndex.getCheckDelayNanos(runtime.getNanoTime()) / 1e9);
+                replica -> replica.idIndex.getCheckDelayNanos(runtime.getNanoTime()) / 1e9);
     }
 
     private void registerId(String name, String help, ToLongFunction<Statistics> value) {
-        register("id_" + name, help, () ->
-                (double) value.applyAsLong(host.getReplica().idIndex.getStatistics()));
+        register("id_" + name, help, replica -> (double) value.applyAsLong(replica.idIndex.getStatistics()));
+    }
+
+    /** The value is 0 while the replica loads. */
+    private void register(String name, String help, ToDoubleFunction<Replica> value) {
+        register(
+                name, help, () -> host.findReplica().stream().mapToDouble(value).sum());
     }
 
     private void register(String name, String help, DoubleSupplier value) {

@@ -89,7 +89,9 @@ public final class CommonCheckpoints {
 
     /** Records that a replica other than the uploading one has accountHash at position. */
     public void confirmHash(long position, long accountHash) {
-        archive.create(getHashKey(position, accountHash), ArchiveContent.of(new byte[0]));
+        archive.create(
+                getHashKey(position, accountHash),
+                ArchiveContent.of(new ByteWriter().writeLong(accountHash).toByteArray()));
     }
 
     /** Uploads the first file of a {@link CheckpointStore}, and returns false instead if accountHash is unconfirmed. */

@@ -11,6 +11,7 @@ import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.Slice;
@@ -60,7 +61,13 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations) {
         this.runtime = runtime;
         this.sliceOperations = sliceOperations;
-        replica = new Replica(runtime, 0, new ReplicaDirectory(runtime.getDisk(), "USD"), NodeServices.create(runtime));
+        var replicaDirectory = new ReplicaDirectory(runtime.getDisk(), "USD");
+        replica = new Replica(
+                runtime,
+                0,
+                replicaDirectory,
+                NodeServices.create(runtime),
+                LoadedCheckpoint.load(runtime, replicaDirectory.getDirectory(ReplicaPart.CHECKPOINTS)));
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }
 

@@ -1,7 +1,5 @@
 package com.hexmoor.testing.simulation;
 
-import java.util.Objects;
-import com.hexmoor.server.simulation.SimulatedProcess;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +11,11 @@ import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedProcess;
 import com.hexmoor.testing.history.ClientHistory;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
@@ -63,15 +63,21 @@ class RestoreTest {
         var source = new ClusterBackup(backup, config.ledgers());
         int position = (int) source.findCompletePosition();
         List<LogEntry> prefix = oldLog.subList(0, position);
-// Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
-long aheadMillis = oldLog.stream().mapToLong(entry -> Objects.requireNonNull(entry.result().time()).toEpochMilli()).max().orElseThrow() - SimulatedProcess.getTrueEpochMillis(old.context.getScheduler());
-long startNanos = old.context.getScheduler().getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND;
-var restored = new Run(
+        // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
+        long aheadMillis = oldLog.stream()
+                        .mapToLong(entry ->
+                                Objects.requireNonNull(entry.result().time()).toEpochMilli())
+                        .max()
+                        .orElseThrow()
+                - SimulatedProcess.getTrueEpochMillis(old.context.getScheduler());
+        long startNanos = old.context.getScheduler().getNowNanos() + Math.max(0, aheadMillis) * MILLISECOND;
+        var restored = new Run(
                 new SimulatedCluster(
                         seed,
                         config.withSettings(config.settings()
                                 .withOverrides(Map.of("restored_position", Integer.toString(position))))),
-                random, startNanos);
+                random,
+                startNanos);
         Archive target = restored.context.getCluster().getArchive();
         int pieceBytes = (int) random.drawLogUniform(200, 20_000);
         source.copyTokens(
@@ -80,7 +86,7 @@ var restored = new Run(
                         .mapToLong(ledger -> ledger.copyTo(target, position, pieceBytes))
                         .max()
                         .orElseThrow());
-        
+
         List<LogEntry> submitted = prefix.stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .toList();

@@ -136,15 +136,17 @@ public final class CatchUp {
         }
     }
 
+    /** Like {@link #onSlice}, ignores a reply outside a catch-up: it may be meant for the replica that this one replaced. */
     public void onHistory(Link link, HistoryPiece piece, long nowNanos) {
+        if (positions == null) {
+            return;
+        }
         boolean advanced = inbox.addHistory(piece.afterPosition(), piece.records());
         problem = advanced ? null : problem;
-        if (positions != null) {
-            // A reply after the timeout often means that this node is the busy one.
-            positions.setExcludedUntil(link.getPeer(), 0);
-            if (!advanced) {
-                positions.setPosition(link.getPeer(), 0);
-            }
+        // A reply after the timeout often means that this node is the busy one.
+        positions.setExcludedUntil(link.getPeer(), 0);
+        if (!advanced) {
+            positions.setPosition(link.getPeer(), 0);
         }
         if (isPending(link)) {
             pending = piece.isLast() ? null : new Request(link, true, toActiveNanos(nowNanos) + REPLY_TIMEOUT_NANOS);
@@ -152,6 +154,9 @@ public final class CatchUp {
     }
 
     public void onSlice(Link link, ByteReader message, long nowNanos) {
+        if (positions == null) {
+            return;
+        }
         int status = message.readByte();
         boolean advanced = false;
         if (status == Slice.STATUS_OK) {

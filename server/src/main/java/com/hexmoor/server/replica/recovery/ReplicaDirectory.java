@@ -58,6 +58,10 @@ public final class ReplicaDirectory {
     /** Deletes what an abandoned copy of a snapshot has left, and returns the location for the next one. */
     public Generation clearNextGeneration() {
         deleteFiles(generation + 1);
+        return getNextGeneration();
+    }
+
+    public Generation getNextGeneration() {
         return new Generation(root, generation + 1);
     }
 

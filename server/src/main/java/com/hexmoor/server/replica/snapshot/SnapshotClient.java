@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotClient {
     private static final long REQUEST_INTERVAL_NANOS = 2_000_000_000;
+    /** A busy node may take seconds to read a reply, and a new request would make it obsolete. */
+    private static final long MANIFEST_TIMEOUT_NANOS = 20_000_000_000L;
+    /** A sibling without a checkpoint sends no manifest, so the catch-up waits only this long for one. */
+    private static final long DECISION_NANOS = 1_000_000_000;
+
     private static final long EXCLUSION_NANOS = 10_000_000_000L;
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
     private static final int EXECUTION_COST = 3;
@@ -62,6 +67,12 @@ public final class SnapshotClient {
 
     public boolean isCopying() {
         return download != null;
+    }
+
+    /** Returns whether fetching history now would probably be wasted. */
+    public boolean isCopyingOrDeciding(long nowNanos) {
+        return download != null
+                || (isAwaitingManifest() && positionAtRequest == 0 && nowNanos - requestNanos < DECISION_NANOS);
     }
 
     /** Returns the progress of the copy, or null if there is none. */
@@ -124,7 +135,9 @@ public final class SnapshotClient {
             cancel(isDiskLow ? "the disk is nearly full" : "the state hashes of two siblings differ");
         } else if (download != null) {
             return advanceDownload(download, catchUp.getPosition(), nowNanos);
-        } else if ((requestNanos == 0 || nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS)
+        } else if ((requestNanos == 0
+                        || nowNanos - requestNanos
+                                >= (isAwaitingManifest() ? MANIFEST_TIMEOUT_NANOS : REQUEST_INTERVAL_NANOS))
                 && statuses.values().stream().anyMatch(status -> status.historyBytes() - historyBytes > minLagBytes)) {
             requestManifests(catchUp.getPosition(), nowNanos);
         }
@@ -172,6 +185,10 @@ public final class SnapshotClient {
         }
         positionAtRequest = -1;
         return false;
+    }
+
+    private boolean isAwaitingManifest() {
+        return sources.isEmpty() && !askedLinks.isEmpty() && askedLinks.stream().anyMatch(Link::isOpen);
     }
 
     private void requestManifests(long position, long nowNanos) {
