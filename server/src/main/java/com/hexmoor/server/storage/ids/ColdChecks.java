@@ -36,6 +36,10 @@ final class ColdChecks {
     private @Nullable ColdCheck oldest;
     private @Nullable ColdCheck newest;
     private long startedCount;
+    /** False only if no check is added or unfinished. A worker needs to see only its own write. */
+    private boolean hasChecks;
+
+    private int unfinishedCount;
 
     ColdChecks(ColdCheckRunner runner, IdRecords records, ObjLongConsumer<IdKey> claimId) {
         this.runner = runner;
@@ -66,7 +70,7 @@ final class ColdChecks {
 
     /** Returns whether an operation's search for this key is unfinished. Workers may call it for distinct shards. */
     boolean hasLeader(long hash, long space, long high, long low) {
-        return shards[IdIndex.getShard(hash)].hasLeader(hash, space, high, low);
+        return hasChecks && shards[IdIndex.getShard(hash)].hasLeader(hash, space, high, low);
     }
 
     /** Workers may call it for distinct shards. Operations with one key must be added in their order. */
@@ -82,6 +86,9 @@ final class ColdChecks {
         }
         shard.leaderBits |= 1L << check.key.hash();
         shard.added.add(check);
+        if (!hasChecks) {
+            hasChecks = true;
+        }
     }
 
     /** Takes over the checks that workers have added. */
@@ -90,6 +97,7 @@ final class ColdChecks {
             for (int index = 0; index < shard.added.size(); index++) {
                 ColdCheck check = shard.added.get(index);
                 check.startNanos = nowNanos;
+                unfinishedCount++;
                 if (check.onLookedUp == null) {
                     startedCount++;
                     link(check);
@@ -100,6 +108,11 @@ final class ColdChecks {
             }
             shard.added.clear();
         }
+        hasChecks = unfinishedCount > 0;
+    }
+
+    boolean hasChecks() {
+        return hasChecks;
     }
 
     /** Reports the finished checks, and returns the number of operations among them. */
@@ -107,6 +120,7 @@ final class ColdChecks {
         int deliveredCount = 0;
         for (ColdCheck check = runner.finished.poll(); check != null; check = runner.finished.poll()) {
             if (check.onLookedUp != null) {
+                unfinishedCount--;
                 long position = check.original == null ? IdIndex.NOT_FOUND : check.original.position();
                 check.onLookedUp.accept(check.hasFailed ? IdIndex.UNAVAILABLE : position);
             } else if (refreshOutcome(check)) {
@@ -152,6 +166,7 @@ final class ColdChecks {
 
     private void deliverResult(ColdCheck check, IdCheckListener listener) {
         unlink(check);
+        unfinishedCount--;
         Shard shard = shards[IdIndex.getShard(check.key.hash())];
         shard.leaders.remove(check.key, check);
         shard.leaderBits = shard.leaders.isEmpty() ? 0 : shard.leaderBits;

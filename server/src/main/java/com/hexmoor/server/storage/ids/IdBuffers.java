@@ -59,6 +59,10 @@ final class IdBuffers {
         return Math.max(frozenPosition, active.getLatestPosition());
     }
 
+    boolean isFlushing() {
+        return isFlushing;
+    }
+
     boolean isFlushUrgent() {
         return active.getEntryCount() >= capacity / 4;
     }

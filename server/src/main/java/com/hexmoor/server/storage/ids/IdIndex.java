@@ -73,6 +73,12 @@ public final class IdIndex {
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
 
+    // A node calls many mostly idle indexes in each turn, and inspecting all their parts would miss the cache.
+    private final int maintenanceClaimCount;
+    private long newClaimCount;
+    private boolean awaitsCompletion = true;
+    private long nextMaintenanceNanos;
+
     /**
      * Opens exactly the content of manifest (nothing if it is null), and deletes the other files in path. It reads only
      * the runs that the filter covers.
@@ -87,6 +93,8 @@ public final class IdIndex {
         this.runtime = runtime;
         this.records = records;
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        maintenanceClaimCount =
+                Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
         directory = new IdDirectory(runtime, path);
         // The default budget is a limit that an idle cluster should not pay for; a configured one is a reservation.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
@@ -117,8 +125,10 @@ public final class IdIndex {
         return (int) (hash >>> 61);
     }
 
-    /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
+    /** Must precede claiming the first count hashes. It loads the memory for that, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
+        // Workers may lose each other's updates, which only delays the next maintenance.
+        newClaimCount += count;
         return filter.prefetchAll(hashes, count);
     }
 
@@ -162,7 +172,7 @@ public final class IdIndex {
 
     /** Reports each finished cold check once, also those that a restored manifest held, and returns their number. */
     public int deliverChecks(IdCheckListener listener) {
-        if (runner.finished.isEmpty()) {
+        if (!checks.hasChecks() || runner.finished.isEmpty()) {
             return 0;
         }
         checks.startAdded(runtime.getNanoTime());
@@ -181,6 +191,7 @@ public final class IdIndex {
         checks.startAdded(runtime.getNanoTime());
         checks.encode(manifest);
         checkpointPartCount = 2;
+        awaitsCompletion = true;
         Runnable onPartCompleted = () -> {
             if (--checkpointPartCount == 0) {
                 onDurable.accept(manifest.toByteArray());
@@ -217,26 +228,23 @@ public final class IdIndex {
      * @throws CorruptDataException if a background task found a local file damaged
      */
     public long doWork(long nowNanos) {
-        directory.queue.throwIfCorrupt();
-        updateView();
-        checks.startAdded(nowNanos);
-        long deadlineNanos = runner.doWork(nowNanos, view);
-        sealIfDue();
-        buffers.startFlushIfDue();
-        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()));
-        if (archive != null) {
-            archive.logFailures(nowNanos);
+        if (awaitsCompletion || newClaimCount >= maintenanceClaimCount || nowNanos >= nextMaintenanceNanos) {
+            nextMaintenanceNanos = runMaintenance(nowNanos);
         }
-        deadlineNanos = Math.min(deadlineNanos, rebuildFilterIfDue(nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, sealedFiles.doWork(nowNanos, records.getLocalPosition()));
-        deadlineNanos =
-                Math.min(deadlineNanos, jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
+        if (!checks.hasChecks()) {
+            return nextMaintenanceNanos;
+        }
+        checks.startAdded(nowNanos);
+        nextMaintenanceNanos = Math.min(nextMaintenanceNanos, sealedFiles.getNextRoundNanos());
+        long deadlineNanos = Math.min(nextMaintenanceNanos, runner.doWork(nowNanos, view));
         return runner.finished.isEmpty() ? deadlineNanos : nowNanos;
     }
 
     /** Returns true while local background work is so far behind that the caller should stop claiming. */
     public boolean isBacklogged() {
-        return buffers.isBacklogged() || tiers.isBacklogged() || runner.getLocalCount() > limits.runningCheckCount();
+        boolean mayBeBehind = awaitsCompletion || newClaimCount >= maintenanceClaimCount;
+        return (mayBeBehind && (buffers.isBacklogged() || tiers.isBacklogged()))
+                || (checks.hasChecks() && runner.getLocalCount() > limits.runningCheckCount());
     }
 
     /** Returns how long the oldest unfinished cold check has waited; 0 if there is none. */
@@ -310,6 +318,25 @@ public final class IdIndex {
 
     private long getHotCount() {
         return tiers.getFilteredCount() + buffers.getEntryCount();
+    }
+
+    private long runMaintenance(long nowNanos) {
+        directory.queue.throwIfCorrupt();
+        newClaimCount = 0;
+        updateView();
+        sealIfDue();
+        buffers.startFlushIfDue();
+        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()));
+        sealedFiles.doWork(nowNanos, records.getLocalPosition());
+        long deadlineNanos = Math.min(
+                rebuildFilterIfDue(nowNanos),
+                jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
+        awaitsCompletion = isRebuildingFilter
+                || buffers.isFlushing()
+                || partitions.isSealing()
+                || !jobs.isIdle()
+                || sealedFiles.isRoundRunning();
+        return Math.min(deadlineNanos, sealedFiles.getNextRoundNanos());
     }
 
     private void updateView() {

@@ -13,15 +13,27 @@ final class IdIntervals {
     static final IdIntervals EMPTY = new IdIntervals(List.of());
 
     /** An interval's size in the heap. */
-    static final int INTERVAL_BYTES = 72;
+    static final int INTERVAL_BYTES = 48;
 
     /** A gap with room for fewer ids is not worth an interval. */
     private static final double MIN_GAP_SCORE = 16_384;
 
-    private final IdInterval[] intervals;
+    private static final int INTERVAL_LONGS = 6;
+
+    /** The components of each interval, in one array so that a lookup misses the cache only once or twice. */
+    private final long[] fields;
 
     private IdIntervals(List<IdInterval> sorted) {
-        intervals = sorted.toArray(IdInterval[]::new);
+        fields = new long[INTERVAL_LONGS * sorted.size()];
+        int offset = 0;
+        for (IdInterval interval : sorted) {
+            fields[offset++] = interval.domain();
+            fields[offset++] = interval.firstHigh();
+            fields[offset++] = interval.firstLow();
+            fields[offset++] = interval.lastHigh();
+            fields[offset++] = interval.lastLow();
+            fields[offset++] = interval.idCount();
+        }
     }
 
     /**
@@ -65,10 +77,10 @@ final class IdIntervals {
     }
 
     void encode(ByteWriter out) {
-        out.writeVarint(intervals.length);
+        out.writeVarint(getCount());
         long high = 0;
         long low = 0;
-        for (IdInterval interval : intervals) {
+        for (IdInterval interval : asList()) {
             out.writeSignedVarint(interval.domain());
             out.writeSignedVarint(interval.firstHigh() - high).writeSignedVarint(interval.firstLow() - low);
             high = interval.lastHigh();
@@ -80,34 +92,48 @@ final class IdIntervals {
 
     /** Returns a cover of these intervals and parts. */
     IdIntervals addAll(List<IdInterval> parts, int limit) {
-        List<IdInterval> all = new ArrayList<>(asList());
+        List<IdInterval> all = asList();
         all.addAll(parts);
         return parts.isEmpty() ? this : cover(all, limit);
     }
 
     List<IdInterval> asList() {
-        return Arrays.asList(intervals);
+        List<IdInterval> intervals = new ArrayList<>();
+        for (int offset = 0; offset < fields.length; offset += INTERVAL_LONGS) {
+            intervals.add(new IdInterval(
+                    fields[offset],
+                    fields[offset + 1],
+                    fields[offset + 2],
+                    fields[offset + 3],
+                    fields[offset + 4],
+                    fields[offset + 5]));
+        }
+        return intervals;
     }
 
     int getCount() {
-        return intervals.length;
+        return fields.length / INTERVAL_LONGS;
     }
 
     boolean contains(long domain, long high, long low) {
         // Finds the first interval that does not end before the id.
         int index = 0;
-        for (int limit = intervals.length; index < limit; ) {
+        for (int limit = getCount(); index < limit; ) {
             int middle = (index + limit) >>> 1;
-            IdInterval interval = intervals[middle];
-            if (interval.domain() == domain ? interval.endsBefore(high, low) : interval.domain() < domain) {
+            int offset = INTERVAL_LONGS * middle;
+            boolean endsBefore = fields[offset] == domain
+                    ? IdInterval.compareIds(fields[offset + 3], fields[offset + 4], high, low) < 0
+                    : fields[offset] < domain;
+            if (endsBefore) {
                 index = middle + 1;
             } else {
                 limit = middle;
             }
         }
-        return index < intervals.length
-                && intervals[index].domain() == domain
-                && IdInterval.compareIds(intervals[index].firstHigh(), intervals[index].firstLow(), high, low) <= 0;
+        int offset = INTERVAL_LONGS * index;
+        return offset < fields.length
+                && fields[offset] == domain
+                && IdInterval.compareIds(fields[offset + 1], fields[offset + 2], high, low) <= 0;
     }
 
     /**

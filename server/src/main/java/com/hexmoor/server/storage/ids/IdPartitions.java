@@ -76,6 +76,10 @@ final class IdPartitions {
         return localIntervals;
     }
 
+    boolean isSealing() {
+        return seal != null;
+    }
+
     long getSealedPosition() {
         return sealedPosition;
     }

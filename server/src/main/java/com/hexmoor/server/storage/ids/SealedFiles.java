@@ -127,14 +127,20 @@ final class SealedFiles {
         }
     }
 
-    /** The history holds the records after localHistoryPosition on local disk. */
-    long doWork(long nowNanos, long localHistoryPosition) {
-        queue.throwIfCorrupt();
+    boolean isRoundRunning() {
+        return isRoundRunning;
+    }
+
+    long getNextRoundNanos() {
         boolean hasWork = getUnarchivedCount() > 0 || !archivedLocal.isEmpty() || !readCounts.isEmpty();
-        if (archive == null || isRoundRunning || !hasWork) {
-            return Long.MAX_VALUE;
-        }
-        if (nowNanos >= nextRoundNanos) {
+        return archive != null && hasWork && !isRoundRunning ? nextRoundNanos : Long.MAX_VALUE;
+    }
+
+    /** The history holds the records after localHistoryPosition on local disk. */
+    void doWork(long nowNanos, long localHistoryPosition) {
+        queue.throwIfCorrupt();
+        if (archive != null && nowNanos >= getNextRoundNanos()) {
+            archive.logFailures(nowNanos);
             nextRoundNanos = nowNanos + ROUND_INTERVAL_NANOS;
             if (nowNanos >= nextDecayNanos) {
                 nextDecayNanos = nowNanos + READ_COUNT_INTERVAL_NANOS;
@@ -143,7 +149,6 @@ final class SealedFiles {
             }
             startRound(archive, localHistoryPosition);
         }
-        return nextRoundNanos;
     }
 
     void close() {

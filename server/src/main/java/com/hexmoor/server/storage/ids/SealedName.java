@@ -19,7 +19,8 @@ record SealedName(String text) implements Comparable<SealedName> {
     private static final int LAST_POSITION_INDEX = 17;
     private static final int HASH_INDEX = 34;
     private static final int HASH_BYTES = 16;
-    private static final int READ_BYTES = 256 << 10;
+    /** Below the size at which arrays are allocated in the old generation. */
+    private static final int READ_BYTES = 192 << 10;
 
     static SealedName create(long firstPosition, long lastPosition, IdFile file, String extension) {
         String hash = hashContent(file, file.handle.getSize());
