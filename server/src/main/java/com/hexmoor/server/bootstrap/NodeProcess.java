@@ -9,9 +9,9 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.http.FairExecutor;
 import com.hexmoor.server.http.HttpApi;
 import com.hexmoor.server.http.HttpConnection;
+import com.hexmoor.server.http.HttpResources;
 import com.hexmoor.server.http.HttpRoutes;
 import com.hexmoor.server.membership.Membership;
 import com.hexmoor.server.monitoring.ControlClient;
@@ -164,16 +164,18 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         boolean isGateway = self.role() == Role.GATEWAY;
         var connections = new ConnectionTable(isGateway ? getMaxClientConnections() : 256);
         int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
-        var jsonWorkers = new FairExecutor(Runtime.getRuntime().availableProcessors());
+
         var budget = new BufferBudget(
                 settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
+        var resources =
+                new HttpResources(budget, maxBodyBytes, Runtime.getRuntime().availableProcessors());
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
         transport.listenForHttp(connections, channel -> {
             HttpRoutes routes = routesByThread.computeIfAbsent(
                     channel.eventLoop(),
                     eventLoop -> operations.createRoutes(
-                            isGateway ? new HttpApi(connector, eventLoop, jsonWorkers) : HttpRoutes.NOT_FOUND));
-            HttpConnection.install(channel, routes, budget, maxBodyBytes, log);
+                            isGateway ? new HttpApi(connector, eventLoop) : HttpRoutes.NOT_FOUND));
+            HttpConnection.install(channel, routes, resources, log);
         });
         if (isGateway) {
             transport.listenForClients(connections, budget, this);

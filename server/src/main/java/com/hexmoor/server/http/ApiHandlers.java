@@ -154,8 +154,8 @@ final class ApiHandlers {
                 request.findTime("from"),
                 request.findTime("to"),
                 request.findString("cursor"),
-                reservePage(request));
-        return request.respondWithElements(query.limit(), request.client().readStatement(query), (json, page) -> {
+                getLimit(request));
+        return request.respondWithPage(query.limit(), () -> request.client().readStatement(query), (json, page) -> {
             json.writeLongField("position", page.position());
             json.writeArrayField("entries", page.entries(), JsonOutput::writeStatementEntry);
             json.writeOptionalField("next_cursor", page.nextCursor());
@@ -175,14 +175,21 @@ final class ApiHandlers {
             position = ApiRequest.parseLong("the cursor's position", parts[0], 0, Long.MAX_VALUE);
             firstAccount = ApiRequest.parseLong("the cursor's account", parts[1], 0, Long.MAX_VALUE);
         }
-        int limit = reservePage(request);
-        var call = request.client().listAccounts(request.getLedger(), position, firstAccount, limit);
-        return request.respondWithElements(limit, call, (json, page) -> {
-            json.writeLongField("position", page.position());
-            json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
-            json.writeOptionalField(
-                    "next_cursor", page.nextAccount() < 0 ? null : page.position() + "-" + page.nextAccount());
-        });
+        return readAccountPage(request, position, firstAccount);
+    }
+
+    private static CompletableFuture<FullHttpResponse> readAccountPage(
+            ApiRequest request, long position, long firstAccount) {
+        int limit = getLimit(request);
+        return request.respondWithPage(
+                limit,
+                () -> request.client().listAccounts(request.getLedger(), position, firstAccount, limit),
+                (json, page) -> {
+                    json.writeLongField("position", page.position());
+                    json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
+                    json.writeOptionalField(
+                            "next_cursor", page.nextAccount() < 0 ? null : page.position() + "-" + page.nextAccount());
+                });
     }
 
     private static CompletableFuture<FullHttpResponse> listLedgers(ApiRequest request) {
@@ -198,14 +205,16 @@ final class ApiHandlers {
 
     private static CompletableFuture<FullHttpResponse> readLog(ApiRequest request) {
         long firstPosition = request.getLong("from", 0, Long.MAX_VALUE, 1);
-        int limit = reservePage(request);
+        int limit = getLimit(request);
         // The page stays encoded until it reaches a worker.
-        var call = request.client().sendRequest(new Request.ReadLog(firstPosition, limit), Reply.Records.class);
-        return request.respondWithElements(limit, call, (json, records) -> {
-            var entries = ReplyMapper.createLogEntries(records, request.client().getLedgers());
-            json.writeArrayField("entries", entries, JsonOutput::writeLogEntry);
-            json.writeLongField("next_position", Math.max(1, firstPosition) + entries.size());
-        });
+        var read = new Request.ReadLog(firstPosition, limit);
+        return request.respondWithPage(
+                limit, () -> request.client().sendRequest(read, Reply.Records.class), (json, records) -> {
+                    var entries = ReplyMapper.createLogEntries(
+                            records, request.client().getLedgers());
+                    json.writeArrayField("entries", entries, JsonOutput::writeLogEntry);
+                    json.writeLongField("next_position", Math.max(1, firstPosition) + entries.size());
+                });
     }
 
     private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {
@@ -230,11 +239,8 @@ final class ApiHandlers {
                 HttpResponses.createResponse(HttpResponseStatus.OK, JsonResponses.CONTENT_TYPE, OPENAPI));
     }
 
-    /** Returns the parameter limit, after reserving the memory for a page of that size. */
-    private static int reservePage(ApiRequest request) {
-        int limit = (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
-        request.reservePage(limit);
-        return limit;
+    private static int getLimit(ApiRequest request) {
+        return (int) request.getLong("limit", 1, FrameLimits.MAX_ITEMS, DEFAULT_LIMIT);
     }
 
     private static byte[] loadResource(String name) {

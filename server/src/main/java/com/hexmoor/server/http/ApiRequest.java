@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path and query parameters by name
  */
-record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExchange exchange, FairExecutor workers) {
+record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExchange exchange) {
     /** A smaller document takes less time on the I/O thread than its handoff to a worker would. */
     private static final int MAX_INLINE_BYTES = 2048;
 
@@ -42,9 +43,11 @@ record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExch
                 .thenCompose(Function.identity());
     }
 
-    /** Reserves the memory for a response with elementCount elements, or throws with overloaded. */
-    void reservePage(int elementCount) {
-        exchange.reserveBytes((long) ELEMENT_BYTES * elementCount);
+    /** Starts call once the principal has the memory and bandwidth for a page of limit elements, or throws. */
+    <T> CompletableFuture<FullHttpResponse> respondWithPage(
+            int limit, Supplier<CompletableFuture<T>> call, ValueWriter<T> writer) {
+        return respondWithElements(
+                limit, exchange.scheduleResponse((long) ELEMENT_BYTES * limit).thenCompose(_ -> call.get()), writer);
     }
 
     /** Responds with an object that has up to elementCount elements, which a worker writes if they are many. */
@@ -56,7 +59,7 @@ record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExch
     }
 
     private Executor selectExecutor(long byteCount) {
-        return byteCount <= MAX_INLINE_BYTES ? Runnable::run : task -> workers.execute(client.getPrincipal(), task);
+        return byteCount <= MAX_INLINE_BYTES ? Runnable::run : exchange::runOnWorker;
     }
 
     static HexmoorException createInvalid(String message) {

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
  * The threads that parse and write large JSON documents. The next task belongs to the principal that has used the least
  * time, and the last thread is only for a principal with none, so that long tasks do not delay the others' short ones.
  */
-public final class FairExecutor {
+final class FairExecutor {
     private final Map<String, Share> shares = new HashMap<>();
     private final Executor threads;
     private final int threadCount;
@@ -33,7 +33,7 @@ public final class FairExecutor {
     }
 
     /** Lets one principal use half of coreCount. */
-    public FairExecutor(int coreCount) {
+    FairExecutor(int coreCount) {
         this(Executors.newCachedThreadPool(new DefaultThreadFactory("json", true)), Math.max(1, coreCount / 2) + 1);
     }
 

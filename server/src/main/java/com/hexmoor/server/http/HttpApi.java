@@ -27,11 +27,9 @@ public final class HttpApi implements HttpRoutes {
     private static final String TIMEOUT_PARAMETER = "timeout_ms";
 
     private final ClientPool clients;
-    private final FairExecutor workers;
 
-    public HttpApi(ClientConnector connector, EventExecutor eventLoop, FairExecutor workers) {
+    public HttpApi(ClientConnector connector, EventExecutor eventLoop) {
         clients = new ClientPool(connector, eventLoop);
-        this.workers = workers;
     }
 
     @Override
@@ -64,8 +62,7 @@ public final class HttpApi implements HttpRoutes {
             Map<String, String> parameters = route.matchPath(path);
             if (parameters != null && route.method().equals(method)) {
                 addQueryParameters(route, query, parameters);
-                return route.handler()
-                        .handle(new ApiRequest(applyTimeout(client, parameters), parameters, exchange, workers));
+                return route.handler().handle(new ApiRequest(applyTimeout(client, parameters), parameters, exchange));
             } else if (parameters != null) {
                 allowedMethods.add(route.method().name());
             }

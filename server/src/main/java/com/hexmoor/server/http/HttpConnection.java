@@ -44,11 +44,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** What a connection reads before the others on its I/O thread have their turn. */
     private static final int MAX_READ_BYTES = 64 << 10;
 
-    /** The pause after each read of a refused body, so that resending it at once takes little of the I/O thread. */
-    private static final long DISCARD_PAUSE_MILLIS = 10;
-
-    /** The kernel would otherwise hold megabytes of each unread response, outside the budget. */
-    private static final int SEND_BUFFER_BYTES = 256 << 10;
+    /** The kernel would otherwise hold megabytes for each connection, outside the budget and the bandwidth. */
+    static final int SOCKET_BUFFER_BYTES = 128 << 10;
 
     /** The memory of a decoded message beyond its text. */
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
@@ -67,8 +64,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final HttpRoutes routes;
-    private final BufferBudget budget;
-    private final int maxBodyBytes;
+    private final HttpResources resources;
     private final EventLog log;
     private final Queue<HttpObject> input = new ArrayDeque<>(2);
     private final BufferBudget.Reservation pipelinedInput;
@@ -85,23 +81,23 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isInputEnded;
     private boolean isConsumingInput;
-    private boolean isDiscardPaused;
+    private boolean isReadPaused;
+    private long readDelayNanos;
     private int idleTicks;
 
-    private HttpConnection(Channel channel, HttpRoutes routes, BufferBudget budget, int maxBodyBytes, EventLog log) {
+    private HttpConnection(Channel channel, HttpRoutes routes, HttpResources resources, EventLog log) {
         this.channel = channel;
         this.routes = routes;
-        this.budget = budget;
-        this.maxBodyBytes = maxBodyBytes;
+        this.resources = resources;
         this.log = log;
-        pipelinedInput = budget.createReservation(PIPELINED_OWNER);
+        pipelinedInput = resources.budget.createReservation(PIPELINED_OWNER);
     }
 
-    public static void install(
-            Channel channel, HttpRoutes routes, BufferBudget budget, int maxBodyBytes, EventLog log) {
-        var connection = new HttpConnection(channel, routes, budget, maxBodyBytes, log);
+    public static void install(Channel channel, HttpRoutes routes, HttpResources resources, EventLog log) {
+        var connection = new HttpConnection(channel, routes, resources, log);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+        channel.config().setOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+        channel.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES).maxMessagesPerRead(1));
@@ -166,10 +162,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             } else {
                 getExchange().failBody(ApiRequest.createInvalid("the request body is incomplete"));
             }
-        } else if (!isBodyConsumed && state != State.ROUTING && !isDiscardPaused) {
-            isDiscardPaused = true;
-            channel.eventLoop().schedule(this::resumeDiscarding, DISCARD_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        } else if (!isBodyConsumed && readDelayNanos > 0 && !isReadPaused) {
+            isReadPaused = true;
+            channel.eventLoop().schedule(this::resumeReading, readDelayNanos, TimeUnit.NANOSECONDS);
         }
+        readDelayNanos = 0;
         updateAutoRead();
     }
 
@@ -179,13 +176,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 : state != State.ROUTING || getExchange().isReadingBody();
     }
 
-    private void resumeDiscarding() {
-        isDiscardPaused = false;
+    private void resumeReading() {
+        isReadPaused = false;
         updateAutoRead();
     }
 
     private void updateAutoRead() {
-        channel.config().setAutoRead(input.isEmpty() && !isDiscardPaused && !isInputEnded);
+        channel.config().setAutoRead(input.isEmpty() && !isReadPaused && !isInputEnded);
     }
 
     private long measureInput() {
@@ -227,16 +224,23 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (malformed != null) {
             getExchange().failBody(malformed);
         } else {
-            awaitsContinue = false;
-            getExchange().addContent((HttpContent) message);
+            consumeContent((HttpContent) message, getExchange());
         }
+    }
+
+    private void consumeContent(HttpContent content, HttpExchange target) {
+        awaitsContinue = false;
+        if (!isBodyConsumed) {
+            readDelayNanos = target.chargeContent(content.content().readableBytes());
+        }
+        target.addContent(content);
     }
 
     private void startExchange(HttpRequest request, @Nullable HexmoorException malformed) {
         if (!request.uri().startsWith("/")) {
             request.setUri(ABSOLUTE_TARGET.matcher(request.uri()).replaceFirst("/"));
         }
-        exchange = new HttpExchange(channel, request, budget, maxBodyBytes, this::onBodyRequested);
+        exchange = new HttpExchange(channel, request, resources, this::onBodyRequested);
         state = State.ROUTING;
         idleTicks = 0;
         awaitsContinue = HttpUtil.is100ContinueExpected(request);
@@ -275,7 +279,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpExchange answered = getExchange();
         HttpRequest request = answered.getRequest();
         try {
-            answered.reserveBytes(response.content().readableBytes());
+            answered.setResponseBytes(response.content().readableBytes());
         } catch (HexmoorException e) {
             if (request.method().equals(HttpMethod.GET)) {
                 respond(JsonResponses.createProblem(e));

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,12 @@ public final class HttpExchange {
 
     /** The limit on a request's elements bounds the expansion. */
     private static final int MAX_EXPANSION_BYTES = 8 << 20;
+
+    /** A refused body is discarded this many times slower than an accepted one is read. */
+    private static final int DISCARD_COST_FACTOR = 4;
+
+    /** A slower upload continues, but no longer delays the next one. */
+    private static final int MIN_UPLOAD_BYTES_PER_MILLI = 4000;
 
     /** Fails a request with a status that no result code has. */
     static final class RefusalException extends RuntimeException {
@@ -46,20 +53,19 @@ public final class HttpExchange {
 
     private final Channel channel;
     private final HttpRequest request;
-    private final BufferBudget budget;
-    private final int maxBodyBytes;
+    private final HttpResources resources;
     private final Runnable onBodyRequested;
     private BufferBudget.Reservation reservation;
     private @Nullable Body body;
+    private String principal = ConnectionTable.ANONYMOUS;
+    private long chargedResponseBytes;
 
-    HttpExchange(
-            Channel channel, HttpRequest request, BufferBudget budget, int maxBodyBytes, Runnable onBodyRequested) {
+    HttpExchange(Channel channel, HttpRequest request, HttpResources resources, Runnable onBodyRequested) {
         this.channel = channel;
         this.request = request;
-        this.budget = budget;
-        this.maxBodyBytes = maxBodyBytes;
+        this.resources = resources;
         this.onBodyRequested = onBodyRequested;
-        reservation = budget.createReservation(ConnectionTable.ANONYMOUS);
+        reservation = resources.budget.createReservation(ConnectionTable.ANONYMOUS);
     }
 
     public HttpRequest getRequest() {
@@ -68,17 +74,51 @@ public final class HttpExchange {
 
     /** Counts the connection and this request toward principal's shares. It must precede any reservation. */
     void setPrincipal(String principal) {
+        this.principal = principal;
         ConnectionTable.setOwner(channel, principal);
-        reservation = budget.createReservation(principal);
+        reservation = resources.budget.createReservation(principal);
     }
 
     /** Sets the memory that this request holds until its response is written, or throws with overloaded. */
-    void reserveBytes(long byteCount) {
+    private void reserveBytes(long byteCount) {
         if (!reservation.tryResize(byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0)) {
             throw new HexmoorException(
                     ResultCode.OVERLOADED,
                     "the principal's unanswered requests and unread responses fill its share of client_buffer_bytes");
         }
+    }
+
+    /** Charges the principal's bandwidth, and returns how long to wait before the next transfer of bytes. */
+    private long chargeBandwidth(long byteCount) {
+        return resources.bandwidth.chargeBytes(principal, byteCount);
+    }
+
+    /** Reserves memory for a response of about byteCount, or throws, and completes when the bandwidth allows it. */
+    CompletableFuture<?> scheduleResponse(long byteCount) {
+        return completeAfter(setResponseBytes(byteCount));
+    }
+
+    private CompletableFuture<?> completeAfter(long delayNanos) {
+        var due = new CompletableFuture<Boolean>();
+        if (delayNanos == 0) {
+            due.complete(true);
+        } else {
+            channel.eventLoop().schedule(() -> due.complete(true), delayNanos, TimeUnit.NANOSECONDS);
+        }
+        return due;
+    }
+
+    /** Replaces any earlier estimate of the response's size, or throws with overloaded. Returns the bandwidth's delay. */
+    long setResponseBytes(long byteCount) {
+        reserveBytes(byteCount);
+        long changeBytes = (byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0) - chargedResponseBytes;
+        chargedResponseBytes += changeBytes;
+        return changeBytes == 0 ? 0 : chargeBandwidth(changeBytes);
+    }
+
+    /** Runs task on a JSON thread, in the principal's share. Unlike the other methods, any thread may call it. */
+    void runOnWorker(Runnable task) {
+        resources.workers.execute(principal, task);
     }
 
     /** Starts to read the body, or throws if the headers suffice to refuse it. */
@@ -91,6 +131,31 @@ public final class HttpExchange {
         }
         long declaredBytes = HttpUtil.getContentLength(request, 0L);
         reserveBody(declaredBytes);
+        // One body after another: reading all of them slowly would finish them, and submit their transfers, all at
+        // once.
+        long delayNanos = declaredBytes > BufferBudget.UNRESERVED_BYTES ? chargeBandwidth(declaredBytes) : 0;
+        return completeAfter(delayNanos)
+                .thenCompose(_ -> declaredBytes > HttpConnection.SOCKET_BUFFER_BYTES
+                        ? queueBody(declaredBytes)
+                        : startBody(declaredBytes));
+    }
+
+    private CompletableFuture<ByteArrayBuilder> queueBody(long declaredBytes) {
+        var finished = new CompletableFuture<Boolean>();
+        return resources
+                .uploads
+                .addUpload(principal, finished)
+                .thenComposeAsync(
+                        _ -> {
+                            finished.completeOnTimeout(
+                                    false, declaredBytes / MIN_UPLOAD_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
+                            return startBody(declaredBytes);
+                        },
+                        channel.eventLoop())
+                .whenComplete((_, _) -> finished.complete(true));
+    }
+
+    private CompletableFuture<ByteArrayBuilder> startBody(long declaredBytes) {
         var started = new Body(declaredBytes, new ByteArrayBuilder(), new CompletableFuture<>());
         body = started;
         onBodyRequested.run();
@@ -99,6 +164,14 @@ public final class HttpExchange {
 
     boolean isReadingBody() {
         return body != null;
+    }
+
+    /** Charges a part of a chunked or refused body, and returns how long to pause before the next read. */
+    long chargeContent(long byteCount) {
+        if (body == null) {
+            return chargeBandwidth(DISCARD_COST_FACTOR * byteCount);
+        }
+        return body.declaredBytes() == 0 ? chargeBandwidth(byteCount) : 0;
     }
 
     /** Appends content to the body, if one is being read. */
@@ -135,9 +208,10 @@ public final class HttpExchange {
     }
 
     private void reserveBody(long byteCount) {
-        if (byteCount > maxBodyBytes) {
+        if (byteCount > resources.maxBodyBytes) {
             throw new RefusalException(
-                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the request body exceeds " + maxBodyBytes + " bytes");
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "the request body exceeds " + resources.maxBodyBytes + " bytes");
         }
         reserveBytes(byteCount + Math.min(EXPANSION_FACTOR * byteCount, MAX_EXPANSION_BYTES));
     }

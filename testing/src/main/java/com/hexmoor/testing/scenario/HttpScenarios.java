@@ -19,8 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +35,7 @@ import org.HdrHistogram.Histogram;
 
 /** The scenario in which other clients of a quiet member's gateway send too much over HTTP, or read too little. */
 final class HttpScenarios {
+    private static final int CONCURRENT_CONNECTS = 8;
     private static final int QUIET_RATE = 2000;
     private static final int QUIET_REQUEST_TRANSFERS = 100;
     private static final int QUIET_REQUESTS_PER_CONNECTION = 20;
@@ -67,12 +71,16 @@ final class HttpScenarios {
     }
 
     void runNoisyClients() throws IOException {
+        byte[] logRequest = HttpSockets.formatRequest(
+                "GET /v1/log?limit=10000&from=" + context.options.accountCount, noisyToken, new byte[0]);
         // Compiles the nodes' code, and fills the log.
         try (Socket socket = sockets.connect()) {
             var load = CompletableFuture.runAsync(new MemberLoad(
                     config, mix, createIdKey(), 10 * QUIET_RATE, context.options.compilationSeconds)::awaitResults);
             while (!load.isDone()) {
                 HttpSockets.exchange(socket, formatTransfers(config.token(), QUIET_REQUEST_TRANSFERS));
+                HttpSockets.exchange(socket, formatTransfers(noisyToken, FrameLimits.MAX_ITEMS));
+                HttpSockets.exchange(socket, logRequest);
             }
         }
         checkQuietMember("no other client", 0, sockets::connect, _ -> {});
@@ -94,15 +102,14 @@ final class HttpScenarios {
                 40,
                 sockets::connect,
                 socket -> socket.getOutputStream().write(anonymous, 0, anonymous.length - 1));
-        checkQuietMember("silence", 16_500, () -> sockets.connect(SocketFactory.getDefault()), _ -> {});
-        byte[] logRequest = HttpSockets.formatRequest(
-                "GET /v1/log?limit=10000&from=" + context.options.accountCount, noisyToken, new byte[0]);
+
         checkQuietMember("unread log pages", 800, sockets::connect, socket -> {
             // More than the sockets' buffers can hold.
             for (int count = 0; count < 4; count++) {
                 socket.getOutputStream().write(logRequest);
             }
         });
+        checkQuietMember("silence", 16_500, () -> sockets.connect(SocketFactory.getDefault()), _ -> {});
     }
 
     private void checkQuietMember(String name, int connectionCount, Callable<Socket> connect, Behavior behavior)
@@ -112,22 +119,35 @@ final class HttpScenarios {
         var finished = CompletableFuture.runAsync(binary::awaitResults, Thread.ofPlatform()::start);
         var httpMicros = new Histogram(2);
         int failureCount = 0;
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            var noisySockets = CompletableFuture.supplyAsync(
-                    () -> IntStream.range(0, connectionCount)
-                            .takeWhile(_ -> !finished.isDone())
-                            .mapToObj(_ -> startClient(connect, behavior, threads))
-                            .toList(),
-                    Thread.ofPlatform()::start);
-            while (!finished.isDone()) {
-                failureCount += postQuietRequests(httpMicros) ? 0 : 1;
+        Queue<Socket> noisySockets = new ConcurrentLinkedQueue<>();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            try (ExecutorService connectors = Executors.newFixedThreadPool(CONCURRENT_CONNECTS)) {
+                for (int count = 0; count < connectionCount; count++) {
+                    connectors.execute(() -> {
+                        if (!finished.isDone()) {
+                            startClient(connect, behavior, threads).ifPresent(noisySockets::add);
+                        }
+                    });
+                }
+                while (!finished.isDone()) {
+                    failureCount += postQuietRequests(httpMicros) ? 0 : 1;
+                }
             }
-            printLine("%s on %,d connections: %s", name, noisySockets.join().size(), noisyCounts);
-            for (Socket socket : noisySockets.join()) {
-                socket.close();
+            printLine("%s on %,d connections: %s", name, noisySockets.size(), noisyCounts);
+            // Closing a TLS socket waits for its blocked reader.
+            for (Socket socket : noisySockets) {
+                threads.submit(() -> {
+                    socket.close();
+                    return socket;
+                });
             }
-            context.checkAtLeast("connections opened", noisySockets.join().size(), connectionCount);
         }
+        context.checkAtLeast("connections opened", noisySockets.size(), connectionCount);
+        printLine(
+                "  each second's p99: %s",
+                IntStream.range(0, durationSeconds)
+                        .mapToObj(second -> Math.round(binary.getLatencyMillis(99, second, second + 1)))
+                        .toList());
         context.checkAtMost(
                 "quiet member's p99, Java client, ms",
                 binary.getLatencyMillis(99, 0, durationSeconds),
@@ -137,7 +157,7 @@ final class HttpScenarios {
         context.checkAtMost("its failed HTTP requests", failureCount, 0);
     }
 
-    private Socket startClient(Callable<Socket> connect, Behavior behavior, ExecutorService threads) {
+    private Optional<Socket> startClient(Callable<Socket> connect, Behavior behavior, ExecutorService threads) {
         try {
             Socket socket = connect.call();
             threads.execute(() -> {
@@ -147,9 +167,10 @@ final class HttpScenarios {
                     noisyCounts.merge("connection lost", 1L, Long::sum);
                 }
             });
-            return socket;
+            return Optional.of(socket);
         } catch (Exception e) {
-            throw new IllegalStateException("cannot connect a noisy client: " + e, e);
+            noisyCounts.merge(e.toString(), 1L, Long::sum);
+            return Optional.empty();
         }
     }
 
