@@ -7,26 +7,26 @@ import static com.hexmoor.server.config.Role.SEQUENCER;
 import static com.hexmoor.server.config.Role.STANDBY;
 
 import com.hexmoor.server.config.ClusterConfig;
-import com.hexmoor.server.config.RelayTree;
+import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the roles of one zone's hosts from their cores; see journal/host-layout.md. */
 final class ZoneLayout {
-    /** The roles of a zone's largest hosts, the largest first, for one to five or more hosts. */
-    private static final List<List<List<Role>>> BASE_LAYOUTS = List.of(
-            List.of(List.of(SEQUENCER, RELAY, GATEWAY, LEDGER, STANDBY)),
-            List.of(List.of(RELAY, LEDGER), List.of(SEQUENCER, GATEWAY, STANDBY)),
-            List.of(List.of(LEDGER), List.of(SEQUENCER, RELAY), List.of(GATEWAY, STANDBY)),
-            List.of(List.of(LEDGER), List.of(SEQUENCER, RELAY), List.of(GATEWAY, STANDBY), List.of(LEDGER)),
-            List.of(List.of(LEDGER), List.of(SEQUENCER, RELAY), List.of(GATEWAY), List.of(STANDBY), List.of(LEDGER)));
+    /** A relay on its ledgers' host sends their slices over loopback, but each relay adds a copy of every chunk. */
+    private static final int MAX_HOSTS_WITH_OWN_RELAY = 4;
+
+    private static final int MIN_CORES_FOR_OWN_RELAY = 4;
+    private static final int LEDGER_NODES_PER_RELAY_HOST = 20;
 
     private final int zone;
     private final int ledgerCount;
     private final List<HostsFile.Entry> nodes = new ArrayList<>();
+    private int ownRelayCount;
 
     private ZoneLayout(int zone, int ledgerCount) {
         this.zone = zone;
@@ -39,7 +39,7 @@ final class ZoneLayout {
         List<HostsFile.Entry> remaining = new ArrayList<>(hosts);
         remaining.sort(Comparator.comparingInt(HostsFile.Entry::coreCount).reversed());
         int maxCoreCount = remaining.getFirst().coreCount();
-        for (List<Role> roles : BASE_LAYOUTS.get(Math.min(hosts.size(), BASE_LAYOUTS.size()) - 1)) {
+        for (List<Role> roles : selectBaseLayout(hosts.size())) {
             HostsFile.Entry host = remaining.removeFirst();
             roles.stream().filter(layout::canAdd).forEach(role -> layout.addNode(host, role));
         }
@@ -47,19 +47,52 @@ final class ZoneLayout {
         while (!remaining.isEmpty() && 4 * remaining.getLast().coreCount() <= maxCoreCount && layout.canAdd(LEDGER)) {
             layout.addNode(remaining.removeLast(), LEDGER);
         }
-        remaining.forEach(host -> layout.addNode(host, layout.selectRole()));
+        remaining.forEach(host -> layout.addNode(host, layout.selectRole(host)));
         return layout.nodes;
     }
 
+    /** Returns the roles of the largest hosts, the largest first. */
+    private static List<List<Role>> selectBaseLayout(int hostCount) {
+        return switch (hostCount) {
+            case 1 -> List.of(List.of(LEDGER, SEQUENCER, GATEWAY, STANDBY));
+            case 2, 3 -> List.of(List.of(LEDGER), List.of(SEQUENCER, GATEWAY, STANDBY));
+            case 4, 5, 6 -> List.of(List.of(LEDGER), List.of(SEQUENCER, GATEWAY), List.of(GATEWAY, STANDBY));
+            default -> List.of(List.of(LEDGER), List.of(GATEWAY), List.of(SEQUENCER), List.of(STANDBY));
+        };
+    }
+
     /** Returns the role that has the fewest cores for its work. */
-    private Role selectRole() {
+    private Role selectRole(HostsFile.Entry host) {
         if (canAdd(RELAY)) {
             return RELAY;
         }
         return Stream.of(LEDGER, GATEWAY, STANDBY)
                 .filter(this::canAdd)
-                .min(Comparator.comparingDouble(role ->
-                        findNodes(role).mapToInt(HostsFile.Entry::coreCount).sum() / getRelativeCost(role)))
+                .min(Comparator.comparingDouble(role -> countUsableCores(role, host) / getRelativeCost(role)))
+                .orElseThrow();
+    }
+
+    /** Ledger nodes are only as fast as the most loaded one, which matters if nextHost would relieve it. */
+    private double countUsableCores(Role role, HostsFile.Entry nextHost) {
+        List<Integer> coreCounts =
+                findNodes(role).map(HostsFile.Entry::coreCount).toList();
+        if (role == LEDGER) {
+            double sharePerCore = findHighestSharePerCore(coreCounts);
+            if (findHighestSharePerCore(Stream.concat(coreCounts.stream(), Stream.of(nextHost.coreCount()))
+                            .toList())
+                    < sharePerCore) {
+                return 1 / sharePerCore;
+            }
+        }
+        return coreCounts.stream().mapToInt(Integer::intValue).sum();
+    }
+
+    private double findHighestSharePerCore(List<Integer> coreCounts) {
+        List<List<Integer>> groups = LedgerPlacement.place(LedgerPlacement.listLedgers(ledgerCount), coreCounts);
+        return IntStream.range(0, groups.size())
+                .mapToDouble(
+                        node -> LedgerPlacement.estimateShare(groups.get(node), ledgerCount) / coreCounts.get(node))
+                .max()
                 .orElseThrow();
     }
 
@@ -72,7 +105,8 @@ final class ZoneLayout {
         int maxCount = switch (role) {
             case SEQUENCER -> 1;
             case RELAY ->
-                1 + RelayTree.recommendLeafCount((int) findNodes(LEDGER).count());
+                ownRelayCount
+                        + Math.round((findNodes(LEDGER).count() - ownRelayCount) / (float) LEDGER_NODES_PER_RELAY_HOST);
             case GATEWAY -> Integer.MAX_VALUE;
             case LEDGER -> ledgerCount;
             case STANDBY -> Math.ceilDiv(ledgerCount - zone, ClusterConfig.ZONE_COUNT);
@@ -86,5 +120,10 @@ final class ZoneLayout {
 
     private void addNode(HostsFile.Entry host, Role role) {
         nodes.add(new HostsFile.Entry(host.host(), role, zone, host.coreCount(), List.of(), null));
+        boolean fitsRelay = host.coreCount() >= MIN_CORES_FOR_OWN_RELAY && ownRelayCount < MAX_HOSTS_WITH_OWN_RELAY;
+        if (role == LEDGER && (fitsRelay || ownRelayCount == 0)) {
+            ownRelayCount++;
+            addNode(host, RELAY);
+        }
     }
 }
