@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -48,10 +49,17 @@ final class ApiHandlers {
                     "/v1/accounts",
                     request -> request.handleBody(body -> submitAll(request, OperationJson.parseOpenings(body)))),
             new Route(POST, "/v1/balances", request -> request.handleBody(body -> readBalances(request, body))),
-            new Route(GET, "/v1/ledgers", ApiHandlers::listLedgers),
-            new Route(GET, "/v1/ledgers/{ledger}", ApiHandlers::readLedger),
+            new Route(GET, "/v1/ledgers", ApiHandlers::listLedgers, "position", "at"),
+            new Route(GET, "/v1/ledgers/{ledger}", ApiHandlers::readLedger, "position", "at"),
             new Route(GET, "/v1/ledgers/{ledger}/transfers/{id}", ApiHandlers::lookupTransfer, "principal"),
-            new Route(GET, "/v1/ledgers/{ledger}/accounts", ApiHandlers::listAccounts, "position", "cursor", "limit"),
+            new Route(
+                    GET,
+                    "/v1/ledgers/{ledger}/accounts",
+                    ApiHandlers::listAccounts,
+                    "position",
+                    "at",
+                    "cursor",
+                    "limit"),
             new Route(GET, "/v1/ledgers/{ledger}/accounts/{account}", ApiHandlers::readAccount, "min_position"),
             new Route(
                     PATCH,
@@ -164,26 +172,32 @@ final class ApiHandlers {
 
     /** The cursor is "POSITION-ACCOUNT", so every page is of the first page's position. */
     private static CompletableFuture<FullHttpResponse> listAccounts(ApiRequest request) {
-        long position = request.getLong("position", 0, Long.MAX_VALUE, HexmoorClient.LATEST);
-        long firstAccount = 0;
+        String ledger = request.getLedger();
+        CompletableFuture<Long> cutoff;
+        long firstAccount;
         String cursor = request.findString("cursor");
-        if (cursor != null) {
+        if (cursor == null) {
+            cutoff = resolveCutoff(request);
+            firstAccount = 0;
+        } else {
             String[] parts = cursor.split("-", -1);
             if (parts.length != 2) {
                 throw ApiRequest.createInvalid("cursor " + Texts.quote(cursor) + " is not the next_cursor of a page");
             }
-            position = ApiRequest.parseLong("the cursor's position", parts[0], 0, Long.MAX_VALUE);
+            cutoff = CompletableFuture.completedFuture(
+                    ApiRequest.parseLong("the cursor's position", parts[0], 0, Long.MAX_VALUE));
             firstAccount = ApiRequest.parseLong("the cursor's account", parts[1], 0, Long.MAX_VALUE);
         }
-        return readAccountPage(request, position, firstAccount);
+        return readAccountPage(request, ledger, cutoff, firstAccount);
     }
 
     private static CompletableFuture<FullHttpResponse> readAccountPage(
-            ApiRequest request, long position, long firstAccount) {
+            ApiRequest request, String ledger, CompletableFuture<Long> cutoff, long firstAccount) {
         int limit = getLimit(request);
         return request.respondWithPage(
                 limit,
-                () -> request.client().listAccounts(request.getLedger(), position, firstAccount, limit),
+                () -> cutoff.thenCompose(
+                        position -> request.client().listAccounts(ledger, position, firstAccount, limit)),
                 (json, page) -> {
                     json.writeLongField("position", page.position());
                     json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
@@ -193,14 +207,31 @@ final class ApiHandlers {
     }
 
     private static CompletableFuture<FullHttpResponse> listLedgers(ApiRequest request) {
-        return respondWithFields(request.client().readTotals(), (json, ledgers) -> {
+        var call =
+                resolveCutoff(request).thenCompose(position -> request.client().readTotals(position));
+        return respondWithFields(call, (json, ledgers) -> {
             json.writeLongField("position", ledgers.getFirst().position());
             json.writeArrayField("ledgers", ledgers, JsonOutput::writeLedgerTotals);
         });
     }
 
     private static CompletableFuture<FullHttpResponse> readLedger(ApiRequest request) {
-        return respondWithValue(request.client().readTotals(request.getLedger()), JsonOutput::writeLedgerTotals);
+        String ledger = request.getLedger();
+        var call =
+                resolveCutoff(request).thenCompose(position -> request.client().readTotals(ledger, position));
+        return respondWithValue(call, JsonOutput::writeLedgerTotals);
+    }
+
+    /** Returns the position that the parameter "position" or "at" selects, or else LATEST. */
+    private static CompletableFuture<Long> resolveCutoff(ApiRequest request) {
+        long position = request.getLong("position", 0, Long.MAX_VALUE, HexmoorClient.LATEST);
+        Instant time = request.findTime("at");
+        if (time != null && position != HexmoorClient.LATEST) {
+            throw ApiRequest.createInvalid("position and at exclude each other");
+        }
+        return time == null
+                ? CompletableFuture.completedFuture(position)
+                : request.client().findPosition(time);
     }
 
     private static CompletableFuture<FullHttpResponse> readLog(ApiRequest request) {

@@ -70,6 +70,32 @@ class HttpApiTest {
     }
 
     @Test
+    void readsTotalsAndAccountsAtACutoff() throws InterruptedException {
+        JsonNode first = ADMIN.submitTransfers(formatTransfer(randomUUID(), payer, payee, 100))
+                .get(0);
+        String position = first.get("position").asText();
+        String time = first.get("time").asText();
+        // The second transfer needs a later time.
+        Thread.sleep(20);
+        JsonNode second = ADMIN.submitTransfers(formatTransfer(randomUUID(), payer, payee, 1))
+                .get(0);
+
+        for (String path : List.of("/v1/ledgers", "/v1/ledgers/USD", "/v1/ledgers/USD/accounts")) {
+            assertThat(ADMIN.get(path + "?position=" + position).get("position").asText())
+                    .isEqualTo(position);
+            assertThat(ADMIN.get(path + "?at=" + time).get("position").asLong())
+                    .isBetween(Long.parseLong(position), second.get("position").asLong() - 1);
+            for (String query : List.of("?at=2999-01-01T00:00:00Z", "?position=1&at=" + time)) {
+                assertThat(ADMIN.sendUnchecked("GET", path + query, "")
+                                .parseJson()
+                                .get("code")
+                                .asText())
+                        .isEqualTo("invalid_request");
+            }
+        }
+    }
+
+    @Test
     void reportsTheFirstUseOfEveryConflictingId() {
         List<UUID> ids = Stream.generate(UUID::randomUUID).limit(100).toList();
         JsonNode originals = ADMIN.submitTransfers(

@@ -14,6 +14,7 @@ import java.util.List;
 final class RecentBlocks {
     private static final int MAX_BLOCK_BYTES = 8 << 10;
     private static final int MIN_BLOCKS_PER_SEGMENT = 8;
+    private static final int MAX_SCANNED_RECORDS = 32;
     private static final int HEAP_BYTES_PER_BLOCK = 16 << 10;
 
     private final int blockBytes;
@@ -28,8 +29,9 @@ final class RecentBlocks {
     private long handedSequence;
     private long nextSequence;
 
-    /** The block of the last update; outcomes arrive nearly in position order. */
+    // The record of the last update; outcomes arrive nearly in position order.
     private long updatedSequence;
+    private int updatedIndex;
 
     RecentBlocks(long segmentBytes, long memoryBytes) {
         blockBytes = (int) Math.min(MAX_BLOCK_BYTES, segmentBytes / MIN_BLOCKS_PER_SEGMENT);
@@ -85,10 +87,22 @@ final class RecentBlocks {
         if (updatedSequence < firstSequence
                 || position < getBlock(updatedSequence).getPosition(0)
                 || position > getBlock(updatedSequence).getLastPosition()) {
-            updatedSequence = findSequence(position);
+            boolean isInNext = updatedSequence >= firstSequence
+                    && updatedSequence + 1 < nextSequence
+                    && position > getBlock(updatedSequence).getLastPosition()
+                    && position <= getBlock(updatedSequence + 1).getLastPosition();
+            updatedSequence = isInNext ? updatedSequence + 1 : findSequence(position);
+            updatedIndex = 0;
         }
         RecordBlock block = getBlock(updatedSequence);
-        block.update(findIndex(block, position), outcome, details);
+        int index = updatedIndex;
+        for (int limit = Math.min(block.getCount(), index + MAX_SCANNED_RECORDS);
+                index < limit && block.getPosition(index) < position; ) {
+            index++;
+        }
+        updatedIndex =
+                index < block.getCount() && block.getPosition(index) == position ? index : findIndex(block, position);
+        block.update(updatedIndex, outcome, details);
         return updatedSequence >= handedSequence;
     }
 
