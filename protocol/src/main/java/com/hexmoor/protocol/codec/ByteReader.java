@@ -85,10 +85,11 @@ public final class ByteReader {
                 return (word & 0x0FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
             }
         }
-        return readVarintByBytes();
+        return readShortVarint();
     }
 
-    private long readVarintByBytes() {
+    /** Like {@link #readVarint}, but faster for a value that nearly always has the same length, because its branches are predicted. */
+    public long readShortVarint() {
         int next = readByte();
         long value = next & 0x7F;
         for (int shift = 7; next >= 0x80; shift += 7) {
@@ -108,7 +109,7 @@ public final class ByteReader {
 
     /** Reads a varint that must be in [0, Integer.MAX_VALUE]. */
     public int readVarintAsInt() {
-        long value = readVarint();
+        long value = readShortVarint();
         if (value >>> 31 != 0) {
             throw new MalformedDataException("value=" + Long.toUnsignedString(value) + " exceeds 31 bits");
         }

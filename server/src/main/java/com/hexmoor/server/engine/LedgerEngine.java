@@ -14,7 +14,7 @@ import com.hexmoor.server.engine.plan.ResultApplier;
 import com.hexmoor.server.engine.plan.SliceParser;
 import com.hexmoor.server.engine.plan.WorkerSelector;
 import com.hexmoor.server.engine.rules.IdKeys;
-import com.hexmoor.server.engine.state.AccountCapture;
+import com.hexmoor.server.engine.state.AccountCaptures;
 import com.hexmoor.server.engine.state.AccountHash;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
@@ -36,7 +36,6 @@ import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -52,7 +51,7 @@ public final class LedgerEngine {
     /** Estimates the operation count of a slice that is not yet parsed. */
     public static final int TYPICAL_ITEM_BYTES = 40;
 
-    private static final long CAPTURE_POLL_INTERVAL_NANOS = 5_000_000;
+    private static final long TRIM_INTERVAL_NANOS = 100_000_000;
 
     private final Accounts accounts;
     private final Boundaries boundaries = new Boundaries();
@@ -61,8 +60,7 @@ public final class LedgerEngine {
 
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
-    private final List<AccountCapture> captures = new ArrayList<>();
-    private final ArrayDeque<Runnable> completedHashCallbacks = new ArrayDeque<>();
+    private final AccountCaptures captures;
 
     private final int ledger;
     private final History history;
@@ -80,12 +78,13 @@ public final class LedgerEngine {
     private long lastOperationPosition;
     private boolean isHashingAccounts;
     private ReplicaReport.@Nullable Hash accountHash;
-    private long nextCaptureNanos;
+    private long nextTrimNanos;
 
     public LedgerEngine(NodeRuntime runtime, int ledger, Accounts accounts, History history, IdIndex idIndex) {
         Settings settings = runtime.getCluster().settings();
         this.ledger = ledger;
         this.accounts = accounts;
+        captures = new AccountCaptures(accounts);
         this.history = history;
         idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
@@ -244,6 +243,12 @@ public final class LedgerEngine {
      * @param inHistory whether they come from this replica's own history
      */
     public void executeRecords(byte[] bytes, int offset, int length, boolean inHistory, long repairNanos) {
+        executeRecords(bytes, offset, length, inHistory, repairNanos, true);
+    }
+
+    /** See {@link #executeSlice} for mayUseWorkers. */
+    public void executeRecords(
+            byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
         startInput(bytes, inHistory, repairNanos);
         LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
@@ -265,6 +270,7 @@ public final class LedgerEngine {
                         record.payloadLength);
             }
         }
+        runInput(() -> {}, () -> {}, mayUseWorkers ? input.count : 0);
         finishInput(end);
     }
 
@@ -299,12 +305,12 @@ public final class LedgerEngine {
     /** Visits every account as of the cursor, in steps of {@link #doWork}, and then passes that position to onCaptured. */
     public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
         long position = cursor.position();
-        captures.add(new AccountCapture(accounts, visitor, () -> onCaptured.accept(position)));
+        captures.captureAccounts(visitor, () -> onCaptured.accept(position));
     }
 
     /** Passes the hash of all accounts after the last executed operation to onCaptured, in a later {@link #doWork}. */
     public void captureAccountHash(LongConsumer onCaptured) {
-        AccountHash.capture(accounts, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
+        captures.captureHash(onCaptured);
     }
 
     /**
@@ -326,10 +332,13 @@ public final class LedgerEngine {
     public long doWork(long nowNanos) {
         long deadline = graph.rescanIfDue(nowNanos);
         graph.drain();
-        while (!completedHashCallbacks.isEmpty()) {
-            completedHashCallbacks.remove().run();
+        if (nowNanos >= nextTrimNanos) {
+            nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
+            graph.trimSpare(runtime.getMemoryBytes()
+                    / 64
+                    / Math.max(1, runtime.getSelf().ledgers().size()));
         }
-        return Math.min(deadline, advanceCaptures(nowNanos));
+        return Math.min(deadline, captures.doWork(nowNanos));
     }
 
     /** Records the cursor in the history, where input without operations has advanced it. */
@@ -368,23 +377,6 @@ public final class LedgerEngine {
     private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
         applier.addResults(results, afterPosition, throughPosition);
         runner.completeResults();
-    }
-
-    private long advanceCaptures(long nowNanos) {
-        if (captures.isEmpty()) {
-            return Long.MAX_VALUE;
-        }
-        if (nowNanos >= nextCaptureNanos) {
-            // A completion callback may start another capture.
-            List.copyOf(captures).stream().filter(AccountCapture::advance).forEach(captures::remove);
-            nextCaptureNanos = nowNanos
-                    + (isCaptureScanning() ? AccountTable.Snapshot.STEP_INTERVAL_NANOS : CAPTURE_POLL_INTERVAL_NANOS);
-        }
-        return nextCaptureNanos;
-    }
-
-    private boolean isCaptureScanning() {
-        return !captures.isEmpty() && captures.stream().anyMatch(AccountCapture::isScanning);
     }
 
     private void startInput(byte[] bytes, boolean inHistory, long repairNanos) {

@@ -49,6 +49,11 @@ final class DecisionTable {
         ids.releaseId(decision.id);
     }
 
+    void trimSpare(long maxSpareCount) {
+        decisions = RecordArrays.trimSpare(decisions, ids, maxSpareCount);
+        log.trimSpare(maxSpareCount);
+    }
+
     int findIndex(Decision decision) {
         return log.hasOperationAt(decision.logIndex, decision.position)
                 ? decision.logIndex

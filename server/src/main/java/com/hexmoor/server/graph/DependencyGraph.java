@@ -79,6 +79,12 @@ public final class DependencyGraph {
                 + pool.estimateBytes();
     }
 
+    /** Frees the records that a past backlog left, as far as they exceed about maxSpareBytes. The graph must be drained. */
+    public void trimSpare(long maxSpareBytes) {
+        decisions.trimSpare(maxSpareBytes / OPERATION_BYTES);
+        pool.trimSpare(maxSpareBytes);
+    }
+
     /** Returns the undecided operation that was created first. */
     public @Nullable Decision getOldest() {
         return decisions.getOldest();

@@ -31,6 +31,21 @@ final class IdAllocator extends Padded {
         return usedCount - Long.bitCount(reservedBits);
     }
 
+    /** Restarts the ring at its lowest free id, and returns an id above all that are in use. */
+    int compactRing() {
+        if (reservedBits != 0) {
+            usedBits[wordIndex] &= ~reservedBits;
+            usedCount -= Long.bitCount(reservedBits);
+            reservedBits = 0;
+        }
+        wordIndex = -1;
+        int wordCount = usedBits.length;
+        while (usedBits[wordCount - 1] == 0) {
+            wordCount--;
+        }
+        return wordCount * Long.SIZE;
+    }
+
     void releaseId(int id) {
         usedBits[id >>> 6] &= ~(1L << id);
         usedCount--;

@@ -139,6 +139,16 @@ final class OperationLog {
         }
     }
 
+    /** Halves the capacity if more than maxSpareCount operations of it are not needed. */
+    void trimSpare(long maxSpareCount) {
+        int capacity = operations.length / STRIDE;
+        if (capacity - 8L * (operationCount + MIN_CAPACITY) > maxSpareCount) {
+            compactOperations();
+            checks = Arrays.copyOf(checks, 2 * Math.max(MIN_CAPACITY, checkCount));
+            setCapacity(capacity / 2);
+        }
+    }
+
     /** Adds a check to the newest operation. */
     void appendCheck(int rank, int handle, long amount) {
         int check = checkCount++;
@@ -255,17 +265,13 @@ final class OperationLog {
     private void fitCapacity() {
         int capacity = operations.length / STRIDE;
         if (3 * limitIndex > capacity) {
-            capacity *= 2;
-        } else if (capacity > 1 << 18 && 32 * limitIndex < capacity) {
-            // The backlog of a stalled ledger has ended.
-            capacity /= 2;
-            checks = Arrays.copyOf(checks, 2 * Math.max(MIN_CAPACITY, checkCount));
-        } else {
-            if (firstUnhashedIndex > 1) {
-                Arrays.fill(buckets, NONE);
-            }
-            return;
+            setCapacity(2 * capacity);
+        } else if (firstUnhashedIndex > 1) {
+            Arrays.fill(buckets, NONE);
         }
+    }
+
+    private void setCapacity(int capacity) {
         operations = Arrays.copyOf(operations, capacity * STRIDE);
         buckets = new int[2 * capacity];
     }

@@ -60,6 +60,11 @@ public final class QueuePool extends Padded {
         return (long) QUEUE_BYTES * queueIds.getUsedCount() + (long) ENTRY_BYTES * entryIds.getUsedCount();
     }
 
+    void trimSpare(long maxSpareBytes) {
+        queues = RecordArrays.trimSpare(queues, queueIds, maxSpareBytes / QUEUE_BYTES);
+        entries = RecordArrays.trimSpare(entries, entryIds, maxSpareBytes / ENTRY_BYTES);
+    }
+
     AccountQueue getQueue(int id) {
         return queues[id];
     }
@@ -101,6 +106,9 @@ public final class QueuePool extends Padded {
     }
 
     void releaseEntry(Entry entry) {
+        // A stale link would keep trimmed records reachable.
+        entry.previous = entry;
+        entry.next = entry;
         entryIds.releaseId(entry.id);
     }
 

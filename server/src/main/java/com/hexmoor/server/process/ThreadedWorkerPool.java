@@ -57,6 +57,8 @@ public final class ThreadedWorkerPool implements WorkerPool {
         wakeChildren(0, taskCount);
         job.runTasks(0);
         parkUntil(() -> job.remainingCount.get() == 0);
+        // The task may retain a replica that is about to close.
+        job.task = _ -> {};
         switch (job.failure.get()) {
             case null -> {}
             case Error error -> throw error;
@@ -116,7 +118,7 @@ public final class ThreadedWorkerPool implements WorkerPool {
     private static final class Job {
         final Thread caller = Thread.currentThread();
         final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-        final IntConsumer task;
+        volatile IntConsumer task;
         final AtomicIntegerArray claims;
         final AtomicInteger remainingCount;
 

@@ -197,7 +197,7 @@ public final class Plan extends Padded {
         var reader = new ByteReader(input.bytes);
         int checkCount = 0;
         for (int operation = 0; operation < operationCount; operation++) {
-            long principal = wrapPayload(operation, reader).readVarint();
+            long principal = wrapPayload(operation, reader).readShortVarint();
             OperationCodec.decode(reader, decoded);
             if (checkCount + decoded.legCount + decoded.conditionCount >= checks.accounts.length) {
                 return false;

@@ -33,12 +33,12 @@ public final class AccountCapture {
         });
     }
 
-    public boolean isScanning() {
+    boolean isScanning() {
         return !scanned;
     }
 
     /** Returns whether the capture has completed. */
-    public boolean advance() {
+    boolean advance() {
         if (!scanned && scan.advance(STEP_SLOTS)) {
             scanned = true;
         }

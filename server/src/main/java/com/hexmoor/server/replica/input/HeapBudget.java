@@ -12,7 +12,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class HeapBudget {
     /** Connections, messages in transit and each replica's fixed structures. */
-    private static final long BASE_BYTES = 32 << 20;
+    private static final long BASE_BYTES = 48 << 20;
 
     private static final long MIN_USABLE_BYTES = 1 << 20;
     private static final long MIN_GRAPH_BYTES = 8 << 20;
@@ -38,7 +38,7 @@ public final class HeapBudget {
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
         usableBytes = Math.max(
-                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(BASE_BYTES, runtime.getMemoryBytes() / 3));
+                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(BASE_BYTES, runtime.getMemoryBytes() / 2));
         idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
     }
