@@ -59,7 +59,7 @@ public final class RestoreLoader {
         if (isComplete()
                 || isReading
                 || snapshots.isCopying()
-                || !inbox.isEmpty()
+                || (!isReplaying && !inbox.isEmpty())
                 || catchUp.maySiblingHave(restoredPosition)) {
             return Long.MAX_VALUE;
         }

@@ -16,7 +16,7 @@ public final class Inbox {
     /** live says that the slice comes from a relay, which will also forward the other ledgers' reads. */
     record SliceItem(ByteReader items, LogCursor end, boolean live, int getByteCount) implements Item {}
 
-    record HistoryItem(byte[] bytes, int offset, int getByteCount) implements Item {}
+    record HistoryItem(byte[] bytes, int offset, LogCursor end, int getByteCount) implements Item {}
 
     public record ResultsItem(ByteReader results, int getByteCount) implements Item {}
 
@@ -82,7 +82,9 @@ public final class Inbox {
         while (records.hasRemaining()) {
             int byteCount = HistoryRecord.measureThroughMark(
                     records.getArray(), records.getOffset(), Math.min(HISTORY_ITEM_BYTES, records.getRemaining()));
-            add(new HistoryItem(records.getArray(), records.skip(byteCount), byteCount));
+            int offset = records.skip(byteCount);
+            LogCursor itemEnd = findEndCursor(new ByteReader().wrap(records.getArray(), offset, byteCount));
+            add(new HistoryItem(records.getArray(), offset, itemEnd, byteCount));
         }
         return true;
     }

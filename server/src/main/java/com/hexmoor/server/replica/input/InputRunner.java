@@ -26,6 +26,7 @@ public final class InputRunner {
     private final History history;
     private final IdIndex idIndex;
     private final BalanceReader balances;
+    private final HistoryPrefetcher prefetcher;
     private final long repairDelayNanos;
     private final int maxUndecidedCount;
     private final int maxUnsettledPerAccount;
@@ -61,6 +62,8 @@ public final class InputRunner {
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
         this.memory = memory;
         memory.setAccountCount(engine.getAccountCount());
+        inbox.setCursor(engine.getCursor());
+        prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
     }
 
@@ -107,7 +110,7 @@ public final class InputRunner {
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */
     long getReadyBytes() {
-        return isReplaying() ? 0 : Math.min(inbox.getPayloadBytes(), TURN_BYTES);
+        return Math.min(inbox.getPayloadBytes(), TURN_BYTES);
     }
 
     /** Does the part of this turn's execution that needs no node thread. {@link #doWork} must follow. */
@@ -136,7 +139,7 @@ public final class InputRunner {
     }
 
     private long executeInput(long nowNanos, boolean diskFull) {
-        while (isReplaying() || !inbox.isEmpty()) {
+        while (prepareInput()) {
             // Results free memory, and those that would lift the cap may wait behind slices.
             boolean blocked = diskFull || isBlocked();
             ByteReader earlyResults = blocked ? inbox.takeEarlyResults() : null;
@@ -150,7 +153,7 @@ public final class InputRunner {
             if (turnBytes >= TURN_BYTES) {
                 return nowNanos;
             }
-            turnBytes += isReplaying() ? replayHistory() : executeItem(nowNanos, true);
+            turnBytes += inbox.isEmpty() ? migrateHistory() : executeItem(nowNanos, true);
         }
         return Long.MAX_VALUE;
     }
@@ -159,15 +162,21 @@ public final class InputRunner {
         return memory.checkGraphFull(engine.estimateUndecidedBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
     }
 
-    private int replayHistory() {
-        long position = engine.getCursor().position();
-        byte[] records = isReplayingOwnHistory
-                ? history.readForReplay(position, TURN_BYTES)
-                : Objects.requireNonNull(migratedHistory).readRecords(position, TURN_BYTES);
-        engine.executeRecords(records, 0, records.length, isReplayingOwnHistory, 0);
+    /** Returns whether there is input to execute now. */
+    private boolean prepareInput() {
+        if (isReplayingOwnHistory) {
+            prefetcher.readAhead();
+            isReplayingOwnHistory = engine.getCursor().position() < history.getEndPosition();
+        }
+        return !inbox.isEmpty() || (!isReplayingOwnHistory && migratedHistory != null);
+    }
+
+    private int migrateHistory() {
+        byte[] records = Objects.requireNonNull(migratedHistory)
+                .readRecords(engine.getCursor().position(), TURN_BYTES);
+        engine.executeRecords(records, 0, records.length, false, 0);
         if (records.length == 0) {
-            migratedHistory = isReplayingOwnHistory ? migratedHistory : null;
-            isReplayingOwnHistory = false;
+            migratedHistory = null;
         }
         inbox.setCursor(engine.getCursor());
         return records.length;
@@ -183,7 +192,12 @@ public final class InputRunner {
                 return slice.getByteCount() + results.getRemaining();
             }
             case Inbox.HistoryItem records -> {
-                engine.executeRecords(records.bytes(), records.offset(), records.getByteCount(), false, nowNanos);
+                engine.executeRecords(
+                        records.bytes(),
+                        records.offset(),
+                        records.getByteCount(),
+                        isReplayingOwnHistory,
+                        isReplayingOwnHistory ? 0 : nowNanos);
             }
             case Inbox.ResultsItem results -> engine.applyResults(results.results());
             case Inbox.BalancesItem reads -> balances.read(reads.request());
