@@ -4,7 +4,7 @@ import com.hexmoor.server.process.net.BufferBudget;
 
 /** What all HTTP connections of a node share. */
 public final class HttpResources {
-    /** About 130,000 transfers a second, and an eighth of a core to receive them. */
+    /** About 70,000 transfers a second with their results, and an eighth of a core for the network. */
     private static final long PRINCIPAL_BYTES_PER_CORE_SECOND = 20_000_000;
 
     final BufferBudget budget;

@@ -1,0 +1,53 @@
+# Leaving a slow gateway
+
+## Problem
+
+The Java client left a gateway only after 750 ms of silence, or 3 s without a result. On the reference cluster at 200,000/s,
+a paused gateway gave a p99 of 840-880 ms in that second. One whose packets were delayed by 100 ms kept its clients, at
+220 ms, for as long as the delay lasted.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Finding |
+|---|---|
+| A shorter `failoverTimeout` | It misses a delayed gateway, which is never silent, and every election or collection makes all clients resend |
+| Judge by the latency of results | A waiting ledger or an admission queue looks the same, and moving only adds load |
+| Judge by pings | They do not cross the gateway's links to the cluster |
+| Send everything to two gateways | Twice the log |
+| A standing second connection | It saves a handshake, and doubles the connections of 10,000 clients |
+| **Probe with a read of the sequencer's position; on a slow one, probe two gateways at once** | A delay that both share causes no move |
+
+A move is a failover: every unanswered call is resent in order, so order and exactly-once results need no new argument. Three
+additions keep it cheap.
+
+- The old connection stays open for 500 ms, and its outcomes count. Its errors do not, since another attempt is in flight.
+- After a move, the client sends ten times the resent bytes, or waits 10 s, before the next.
+- Clients return to their first gateway after a random 5 to 10 s. Otherwise each short pause would empty a gateway for good.
+
+Connections below about 400 transfers/s probe and react ten times later, or an election would start thousands of handshakes.
+
+## Measurements
+
+Three four-core machines with a sequencer, a relay and 40 ledgers each; gateways on four, two and two cores; `clearing` at
+200,000/s on 12 connections. The p99 of an undisturbed second was 20-35 ms. No transfer failed.
+
+| Fault on one gateway | p99 in that second, ms | In the next |
+|---|---|---|
+| Paused, client of release 1.0.0 | 803 | 545 |
+| Paused | 154, 172, 116 | 48, 23, 25 |
+| Its packets delayed by 100 ms | 232, 193, 234 | 21, 27, 25 |
+| Its packets dropped | 182, 152 | 39, 22 |
+| Its packets dropped while a second gateway is delayed | 279 | 221 |
+
+When a cut-off gateway was reconnected, one or two seconds had a p99 of 113 to 183 ms, in both runs that covered it. The
+probable cause is that it then sequences what its clients have already resent. The same runs had three more seconds at 125 to
+444 ms with no fault, whose cause was not found.
+
+`bin/scenario slow-gateway --rate 50000` on one shared machine gave 111 ms for the pause and 117 ms for the delay, and at
+most 20 ms in all other seconds. 4,000 simulator seeds contained 121 moves, and none broke the order or gave a second result.
+
+## Cost
+
+More results have `duplicate` set although the caller submitted once. Commands print such counts, so they use a threshold of 1 s.
