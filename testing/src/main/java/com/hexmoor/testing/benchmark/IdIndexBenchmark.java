@@ -22,12 +22,10 @@ public final class IdIndexBenchmark {
     private static final int OLD_RETRY_COUNT = 200_000;
 
     private final IdIndexDriver driver;
-    private final long[] hashes = new long[GROUP_SIZE];
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> manifests = new ArrayList<>();
     private long idCount;
     private int checkpointCount;
-    private long prefetchSum;
 
     private IdIndexBenchmark(IdIndexDriver driver) {
         this.driver = driver;
@@ -98,17 +96,12 @@ public final class IdIndexBenchmark {
                 statistics.filterBytes() >> 20,
                 (statistics.readCount() - startReadCount) * 1000.0 / count,
                 statistics.writtenBytes() / (double) idCount,
-                prefetchSum & 0xF);
+                driver.prefetchSum & 0xF);
     }
 
     private void insertGroup() {
-        for (int item = 0; item < GROUP_SIZE; item++) {
-            hashes[item] = IdIndexDriver.hashId(idCount + 1 + item);
-        }
-        prefetchSum += driver.index.prefetchAll(hashes, GROUP_SIZE);
-        for (int item = 0; item < GROUP_SIZE; item++) {
-            driver.claimId(++idCount);
-        }
+        driver.claimIds(idCount + 1, GROUP_SIZE);
+        idCount += GROUP_SIZE;
         driver.retryId(idCount - random.nextLong(Math.min(idCount, RETRY_WINDOW_IDS)));
     }
 

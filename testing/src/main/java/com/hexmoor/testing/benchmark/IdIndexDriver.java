@@ -7,7 +7,6 @@ import com.hexmoor.server.storage.ids.IdCheckListener;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +23,13 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     private static final byte[] PAYLOAD = new byte[40];
 
     final IdIndex index;
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
 
     private final BenchmarkRuntime runtime;
     private final boolean isOrdered;
-    private final LongAdder pendingCount = new LongAdder();
+    private long pendingCount;
+    private long[] hashes = {};
 
     IdIndexDriver(BenchmarkRuntime runtime, byte @Nullable [] manifest, long memoryBytes, boolean isOrdered) {
         this.runtime = runtime;
@@ -35,12 +37,21 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
         index = new IdIndex(runtime, 0, DIRECTORY, manifest, memoryBytes, this);
     }
 
-    static long hashId(long firstPosition) {
+    private static long hashId(long firstPosition) {
         return AccountTable.hashAccount(firstPosition);
     }
 
-    void claimId(long position) {
-        submit(position, position);
+    void claimIds(long firstPosition, int count) {
+        if (hashes.length < count) {
+            hashes = new long[count];
+        }
+        for (int item = 0; item < count; item++) {
+            hashes[item] = hashId(firstPosition + item);
+        }
+        prefetchSum += index.prefetchAll(hashes, count);
+        for (long position = firstPosition; position < firstPosition + count; position++) {
+            submit(position, position);
+        }
     }
 
     void retryId(long firstPosition) {
@@ -57,7 +68,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     }
 
     void awaitChecks() {
-        runUntil(() -> pendingCount.sum() == 0);
+        runUntil(() -> pendingCount == 0);
     }
 
     @Override
@@ -67,7 +78,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
 
     @Override
     public void onRepeat(long position, long originalPosition, long timeMillis, int outcome, boolean hasSameContent) {
-        pendingCount.decrement();
+        pendingCount--;
         checkFirstPosition(position, originalPosition);
     }
 
@@ -93,7 +104,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     }
 
     @Override
-    public void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
+    public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
         queue.execute(() -> task.accept(getMatcher()), onDone);
     }
 
@@ -105,7 +116,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
         if (result >= 0) {
             checkFirstPosition(position, result == IdIndex.FRESH ? position : result);
         } else {
-            pendingCount.increment();
+            pendingCount++;
             index.startCheck(new IdKey(hash, 1, high, low), position, result, PAYLOAD);
         }
     }

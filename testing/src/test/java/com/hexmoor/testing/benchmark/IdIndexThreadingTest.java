@@ -2,17 +2,16 @@ package com.hexmoor.testing.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.storage.ids.IdIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the id index on real workers and background threads, whose handoffs the simulator cannot interleave. */
+/** Runs the id index on real background threads, whose handoffs the simulator cannot interleave. */
 class IdIndexThreadingTest {
     private static final long MEMORY_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 1000;
@@ -20,14 +19,13 @@ class IdIndexThreadingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void workersFindEveryIdWhileRunsAreMergedSealedAndEvicted(boolean isOrdered, @TempDir Path directory)
-            throws IOException {
+    void findsEveryIdWhileRunsAreMergedSealedAndEvicted(boolean isOrdered, @TempDir Path directory) throws IOException {
         var runtime = new BenchmarkRuntime(
                 directory, 4, Map.of("id_partition_positions", "20000", "id_buffer_entries", "2000"));
         var driver = new IdIndexDriver(runtime, null, MEMORY_BYTES, isOrdered);
         for (int position = 1; position <= ID_COUNT; position += BATCH_SIZE) {
-            runByShard(runtime, position, position + BATCH_SIZE, driver::claimId);
-            runByShard(runtime, position / 2 + 1, position / 2 + 50, driver::retryId);
+            driver.claimIds(position, BATCH_SIZE);
+            LongStream.range(position / 2 + 1, position / 2 + 50).forEach(driver::retryId);
             driver.runUntil(() -> !driver.index.isBacklogged());
         }
         driver.awaitChecks();
@@ -39,18 +37,8 @@ class IdIndexThreadingTest {
         driver.index.close();
 
         var reopened = new IdIndexDriver(runtime, manifest.get(), MEMORY_BYTES, isOrdered);
-        runByShard(runtime, 1, ID_COUNT + 1, reopened::retryId);
+        LongStream.range(1, ID_COUNT + 1).forEach(reopened::retryId);
         reopened.awaitChecks();
         reopened.index.close();
-    }
-
-    private static void runByShard(BenchmarkRuntime runtime, long fromPosition, long toPosition, LongConsumer action) {
-        runtime.getWorkers().runAll(IdIndex.SHARD_COUNT, shard -> {
-            for (long position = fromPosition; position < toPosition; position++) {
-                if (IdIndex.getShard(IdIndexDriver.hashId(position)) == shard) {
-                    action.accept(position);
-                }
-            }
-        });
     }
 }

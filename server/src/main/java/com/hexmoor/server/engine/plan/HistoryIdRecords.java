@@ -40,8 +40,9 @@ public final class HistoryIdRecords implements IdRecords {
     }
 
     @Override
-    public void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
-        history.scan(
+    public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
+        history.scanThrough(
+                maxPosition,
                 queue,
                 scanner -> {
                     var matcher = new RecordMatcher();

@@ -190,7 +190,7 @@ public final class History {
 
     /** Returns the records after afterPosition through the first mark that ends maxBytes later, or the last mark. */
     public byte[] readForReplay(long afterPosition, int maxBytes) {
-        var scanner = new HistoryScanner(store, tail);
+        var scanner = new HistoryScanner(store, tail, Long.MAX_VALUE);
         var out = new ByteWriter();
         readLocally(
                 afterPosition + 1,
@@ -237,7 +237,17 @@ public final class History {
             Function<HistoryScanner, T> reader,
             Consumer<T> onRead,
             Consumer<HistoryUnavailableException> onUnavailable) {
-        var scanner = new HistoryScanner(store, tail);
+        scanThrough(Long.MAX_VALUE, queue, reader, onRead, onUnavailable);
+    }
+
+    /** Like {@link #scan} for a reader that needs no record after position. It copies no later unwritten blocks. */
+    public <T> void scanThrough(
+            long position,
+            BackgroundQueue queue,
+            Function<HistoryScanner, T> reader,
+            Consumer<T> onRead,
+            Consumer<HistoryUnavailableException> onUnavailable) {
+        var scanner = new HistoryScanner(store, tail, position);
         tasks.compute(queue, () -> reader.apply(scanner), onRead, onUnavailable);
     }
 

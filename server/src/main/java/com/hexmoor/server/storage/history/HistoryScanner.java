@@ -29,14 +29,15 @@ public final class HistoryScanner {
     private @Nullable MarkList marks;
     private long marksNumber;
 
-    /** Must be called on the node thread. */
-    HistoryScanner(SegmentStore store, HistoryTail tail) {
+    /** Must be called on the node thread. The cursor must not move past maxPosition. */
+    HistoryScanner(SegmentStore store, HistoryTail tail, long maxPosition) {
         this.store = store;
         endMark = tail.getMark();
         segmentBytes = tail.segmentBytes;
         sealed = store.sealed;
         writtenPosition = tail.getWritten().writtenPosition();
-        unwrittenBlocks = tail.blocks.encodeUnwrittenBlocks(endMark.position());
+        unwrittenBlocks =
+                maxPosition <= writtenPosition ? List.of() : tail.blocks.encodeUnwrittenBlocks(endMark.position());
         lateOutcomes = tail.lateOutcomes;
     }
 

@@ -209,7 +209,14 @@ final class ColdCheckRunner {
     }
 
     private void startMatches(Pool pool, Worker worker, List<ColdCheck> batch) {
+        long maxPosition = 0;
+        for (ColdCheck check : batch) {
+            for (long candidate : check.candidates) {
+                maxPosition = Math.max(maxPosition, candidate);
+            }
+        }
         records.scan(
+                maxPosition,
                 worker.queue,
                 matcher -> {
                     // Neighboring records share a read.

@@ -3,9 +3,7 @@ package com.hexmoor.server.storage.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,35 +15,24 @@ import org.jspecify.annotations.Nullable;
  * that proves fresh is claimed by its first use.
  */
 final class ColdChecks {
-    /** The part that a worker uses. */
-    private static final class Shard extends Padded {
-        final Map<IdKey, ColdCheck> leaders = new HashMap<>();
-        final List<ColdCheck> added = new ArrayList<>();
-        /** A one-word Bloom filter of the leaders, which are usually few. */
-        long leaderBits;
-
-        boolean hasLeader(long hash, long space, long high, long low) {
-            return (leaderBits >>> hash & 1) != 0 && leaders.containsKey(new IdKey(hash, space, high, low));
-        }
-    }
-
     private final ColdCheckRunner runner;
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
-    private final Shard[] shards = new Shard[IdIndex.SHARD_COUNT];
+    private final Map<IdKey, ColdCheck> leaders = new HashMap<>();
+    /** Only the node thread may queue a check, and claims may run on a worker. */
+    private final List<ColdCheck> added = new ArrayList<>();
+    /** A one-word Bloom filter of the leaders, which are usually few. */
+    private long leaderBits;
+
     private @Nullable ColdCheck oldest;
     private @Nullable ColdCheck newest;
     private long startedCount;
-    /** False only if no check is added or unfinished. A worker needs to see only its own write. */
-    private boolean hasChecks;
-
     private int unfinishedCount;
 
     ColdChecks(ColdCheckRunner runner, IdRecords records, ObjLongConsumer<IdKey> claimId) {
         this.runner = runner;
         this.records = records;
         this.claimId = claimId;
-        Arrays.setAll(shards, _ -> new Shard());
     }
 
     void decode(ByteReader in) {
@@ -68,51 +55,43 @@ final class ColdChecks {
         out.writeBoolean(false);
     }
 
-    /** Returns whether an operation's search for this key is unfinished. Workers may call it for distinct shards. */
+    /** Returns whether an operation's search for this key is unfinished. */
     boolean hasLeader(long hash, long space, long high, long low) {
-        return hasChecks && shards[IdIndex.getShard(hash)].hasLeader(hash, space, high, low);
+        return (leaderBits >>> hash & 1) != 0 && leaders.containsKey(new IdKey(hash, space, high, low));
     }
 
-    /** Workers may call it for distinct shards. Operations with one key must be added in their order. */
+    /** Operations with one key must be added in their order. */
     void add(ColdCheck check) {
-        Shard shard = shards[IdIndex.getShard(check.key.hash())];
         boolean mayLead = check.onLookedUp == null && check.state == ColdCheck.State.SEARCH;
-        ColdCheck leader = mayLead ? shard.leaders.putIfAbsent(check.key, check) : shard.leaders.get(check.key);
+        ColdCheck leader = mayLead ? leaders.putIfAbsent(check.key, check) : leaders.get(check.key);
         if (leader != null && leader.isSlow && check.onLookedUp != null) {
             // Clients repeat their lookups, which would accumulate during an outage.
             check.hasFailed = true;
         } else if (leader != null) {
             leader.addFollower(check);
         }
-        shard.leaderBits |= 1L << check.key.hash();
-        shard.added.add(check);
-        if (!hasChecks) {
-            hasChecks = true;
-        }
+        leaderBits |= mayLead ? 1L << check.key.hash() : 0;
+        added.add(check);
+        unfinishedCount++;
     }
 
-    /** Takes over the checks that workers have added. */
     void startAdded(long nowNanos) {
-        for (Shard shard : shards) {
-            for (int index = 0; index < shard.added.size(); index++) {
-                ColdCheck check = shard.added.get(index);
-                check.startNanos = nowNanos;
-                unfinishedCount++;
-                if (check.onLookedUp == null) {
-                    startedCount++;
-                    link(check);
-                }
-                if (!check.isFollower) {
-                    runner.add(check);
-                }
+        for (int index = 0; index < added.size(); index++) {
+            ColdCheck check = added.get(index);
+            check.startNanos = nowNanos;
+            if (check.onLookedUp == null) {
+                startedCount++;
+                link(check);
             }
-            shard.added.clear();
+            if (!check.isFollower) {
+                runner.add(check);
+            }
         }
-        hasChecks = unfinishedCount > 0;
+        added.clear();
     }
 
     boolean hasChecks() {
-        return hasChecks;
+        return unfinishedCount > 0;
     }
 
     /** Reports the finished checks, and returns the number of operations among them. */
@@ -135,14 +114,9 @@ final class ColdChecks {
         return startedCount;
     }
 
-    /** Returns the lowest position among the operations that have waited longest, or Long.MAX_VALUE. */
-    long findOldestPosition() {
-        long position = Long.MAX_VALUE;
-        long startNanos = oldest == null ? 0 : oldest.startNanos;
-        for (ColdCheck check = oldest; check != null && check.startNanos == startNanos; check = check.newer) {
-            position = Math.min(position, check.position);
-        }
-        return position;
+    /** Returns the position of the operation that has waited longest, or Long.MAX_VALUE. */
+    long getOldestPosition() {
+        return oldest == null ? Long.MAX_VALUE : oldest.position;
     }
 
     long getDelayNanos(long nowNanos) {
@@ -167,9 +141,8 @@ final class ColdChecks {
     private void deliverResult(ColdCheck check, IdCheckListener listener) {
         unlink(check);
         unfinishedCount--;
-        Shard shard = shards[IdIndex.getShard(check.key.hash())];
-        shard.leaders.remove(check.key, check);
-        shard.leaderBits = shard.leaders.isEmpty() ? 0 : shard.leaderBits;
+        leaders.remove(check.key, check);
+        leaderBits = leaders.isEmpty() ? 0 : leaderBits;
         IdRecords.Original original = check.original;
         if (original == null) {
             claimId.accept(check.key, check.position);

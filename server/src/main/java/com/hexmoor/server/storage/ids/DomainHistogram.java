@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * they cover every id.
  */
 final class DomainHistogram {
-    private static final int ID_BITS = 128;
+    static final int ID_BITS = 128;
     /** Enough buckets to judge the order of a single sequence. */
     private static final int SEQUENCE_BUCKET_COUNT = 64;
     /** Roughly the number of fair coin tosses that random ids must win to be taken for ordered ones. */
@@ -192,6 +192,18 @@ final class DomainHistogram {
             buckets = joinBuckets(buckets, nextShift);
         }
         return false;
+    }
+
+    /** Returns whether both halves of the ids start with many different bytes, as those of hashes do. */
+    boolean looksRandom() {
+        long[] idCounts = new long[2 * 256];
+        for (Bucket bucket : listBuckets()) {
+            idCounts[(int) (bucket.minHigh >>> 56)] += bucket.idCount;
+            // The first two bits of the low half are a UUID's variant.
+            idCounts[256 + (int) (bucket.minLow << 2 >>> 56)] += bucket.idCount;
+        }
+        long idCount = Arrays.stream(idCounts).sum() / 2;
+        return Arrays.stream(idCounts).allMatch(count -> 4 * count < idCount);
     }
 
     /** Returns the joining shifts of all neighbors, in ascending order. */

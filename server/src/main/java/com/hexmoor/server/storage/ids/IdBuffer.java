@@ -1,19 +1,18 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 
 /**
  * The claims that are not yet in a run, with their whole ids. Each shard is append-only, so an insertion is a sequential
- * write. Threads may use distinct shards concurrently.
+ * write.
  */
-final class IdBuffer {
+final class IdBuffer implements IdSource {
     static final int BYTES_PER_ENTRY = 5 * Long.BYTES + Integer.BYTES;
 
     /** A claim is its value, space, high, low and key. */
     private static final int CLAIM_LONGS = 5;
     /** Shards are short enough to scan, and few enough that their ends stay in the cache. */
-    private static final int SHARD_ENTRY_BITS = 14;
+    static final int SHARD_ENTRY_COUNT = 1 << 15;
 
     private static final int CHUNK_ENTRY_COUNT = 1024;
 
@@ -21,11 +20,12 @@ final class IdBuffer {
         void visitClaim(long domain, long high, long low, long position);
     }
 
-    private static final class Shard extends Padded {
+    private static final class Shard {
         int[] lowKeys = {};
         long[] claims = {};
         int count;
-        long firstPosition = Long.MAX_VALUE;
+        /** The lowest and highest position of each chunk. */
+        long[] chunkBounds = {};
 
         boolean hasId(int index, long space, long high, long low) {
             int offset = CLAIM_LONGS * index;
@@ -37,13 +37,19 @@ final class IdBuffer {
         }
     }
 
+    final int capacity;
+
     private final Shard[] shards;
     private final int shardShift;
     private final int shardCapacity;
+    private long entryCount;
+    private long minPosition = Long.MAX_VALUE;
+    private long maxPosition;
 
     /** Creates a buffer tuned for capacity entries. It allocates on demand and accepts more. */
     IdBuffer(int capacity) {
-        shards = new Shard[Math.max(IdIndex.SHARD_COUNT, Integer.highestOneBit(capacity >>> SHARD_ENTRY_BITS))];
+        this.capacity = capacity;
+        shards = new Shard[Math.max(1, Integer.highestOneBit(capacity / SHARD_ENTRY_COUNT))];
         shardShift = IdSource.KEY_BITS - Integer.numberOfTrailingZeros(shards.length);
         Arrays.setAll(shards, _ -> new Shard());
         shardCapacity = (capacity + capacity / 8) / shards.length;
@@ -62,7 +68,9 @@ final class IdBuffer {
         claims[CLAIM_LONGS * index + 2] = high;
         claims[CLAIM_LONGS * index + 3] = low;
         claims[CLAIM_LONGS * index + 4] = hash >>> IdSource.KEY_SHIFT;
-        shard.firstPosition = Math.min(shard.firstPosition, position);
+        minPosition = Math.min(minPosition, position);
+        maxPosition = Math.max(maxPosition, position);
+        entryCount++;
     }
 
     /** Returns the position that claimed the id, or 0. */
@@ -84,62 +92,76 @@ final class IdBuffer {
     }
 
     long getEntryCount() {
-        long total = 0;
-        for (Shard shard : shards) {
-            total += shard.count;
-        }
-        return total;
+        return entryCount;
     }
 
     /** Returns the lowest position, or Long.MAX_VALUE. */
     long getFirstPosition() {
-        long position = Long.MAX_VALUE;
-        for (Shard shard : shards) {
-            position = Math.min(position, shard.firstPosition);
-        }
-        return position;
+        return minPosition;
     }
 
-    /** Returns the highest position among the shards' latest entries, or 0. */
+    /** Returns the highest position, or 0. */
     long getLatestPosition() {
-        long position = 0;
-        for (Shard shard : shards) {
-            position = shard.count == 0 ? position : Math.max(position, shard.getPosition(shard.count - 1));
-        }
-        return position;
+        return maxPosition;
     }
 
+    /** Visits the claims of a frozen buffer, and prepares {@link #selectPositions}. */
     void visitClaims(ClaimVisitor visitor) {
         for (Shard shard : shards) {
+            long[] bounds = new long[2 * Math.ceilDiv(shard.count, CHUNK_ENTRY_COUNT)];
+            Arrays.setAll(bounds, index -> index % 2 == 0 ? Long.MAX_VALUE : 0);
+            shard.chunkBounds = bounds;
             for (int index = 0; index < shard.count; index++) {
                 long high = shard.claims[CLAIM_LONGS * index + 2];
                 long low = shard.claims[CLAIM_LONGS * index + 3];
                 long domain = IdKey.getDomain(shard.claims[CLAIM_LONGS * index + 1], high, low);
-                visitor.visitClaim(domain, high, low, shard.getPosition(index));
+                long position = shard.getPosition(index);
+                visitor.visitClaim(domain, high, low, position);
+                int offset = 2 * (index / CHUNK_ENTRY_COUNT);
+                bounds[offset] = Math.min(bounds[offset], position);
+                bounds[offset + 1] = Math.max(bounds[offset + 1], position);
             }
         }
     }
 
     /** Returns the entries with positions in [firstPosition, lastPosition]. */
     IdSource selectPositions(long firstPosition, long lastPosition) {
-        long firstValue = firstPosition << IdSource.TAG_BITS;
-        long lastValue = lastPosition << IdSource.TAG_BITS | IdSource.TAG_MASK;
         return (fromKey, toKey, into) -> {
-            int lastShard = (int) ((toKey - 1) >>> shardShift);
-            for (int index = (int) (fromKey >>> shardShift); index <= lastShard; index++) {
-                for (int start = 0; start < shards[index].count; start += CHUNK_ENTRY_COUNT) {
-                    copyEntries(shards[index], start, fromKey, toKey - 1, firstValue, lastValue, into);
+            for (int index = (int) (fromKey >>> shardShift); index <= (toKey - 1) >>> shardShift; index++) {
+                long[] bounds = shards[index].chunkBounds;
+                for (int chunk = 0; 2 * chunk < bounds.length; chunk++) {
+                    if (bounds[2 * chunk] > lastPosition || bounds[2 * chunk + 1] < firstPosition) {
+                        continue;
+                    }
+                    int startIndex = into.count;
+                    copyEntries(shards[index], chunk * CHUNK_ENTRY_COUNT, fromKey, toKey, into);
+                    if (bounds[2 * chunk] < firstPosition || bounds[2 * chunk + 1] > lastPosition) {
+                        into.retainValues(
+                                startIndex,
+                                value -> value >>> TAG_BITS >= firstPosition && value >>> TAG_BITS <= lastPosition);
+                    }
                 }
             }
         };
+    }
+
+    @Override
+    public void readRange(long fromKey, long toKey, IdEntries into) {
+        for (int index = (int) (fromKey >>> shardShift); index <= (toKey - 1) >>> shardShift; index++) {
+            for (int start = 0; start < shards[index].count; start += CHUNK_ENTRY_COUNT) {
+                copyEntries(shards[index], start, fromKey, toKey, into);
+            }
+        }
     }
 
     /** Removes the entries and keeps the memory, which spares the garbage collector from copying it again. */
     void clear() {
         for (Shard shard : shards) {
             shard.count = 0;
-            shard.firstPosition = Long.MAX_VALUE;
         }
+        entryCount = 0;
+        minPosition = Long.MAX_VALUE;
+        maxPosition = 0;
     }
 
     // The compiler vectorizes a minimum, but not a loop that exits early.
@@ -159,20 +181,19 @@ final class IdBuffer {
         shard.claims = Arrays.copyOf(shard.claims, CLAIM_LONGS * capacity);
     }
 
-    private static void copyEntries(
-            Shard shard, int start, long firstKey, long lastKey, long firstValue, long lastValue, IdEntries into) {
+    private static void copyEntries(Shard shard, int start, long fromKey, long toKey, IdEntries into) {
         int limit = Math.min(shard.count, start + CHUNK_ENTRY_COUNT);
         into.ensureSpace(limit - start);
+        long[] claims = shard.claims;
         long[] keys = into.keys;
         long[] values = into.values;
         int count = into.count;
-        for (int index = start; index < limit; index++) {
-            long key = shard.claims[CLAIM_LONGS * index + 4];
-            long value = shard.claims[CLAIM_LONGS * index];
+        for (int offset = CLAIM_LONGS * start; offset < CLAIM_LONGS * limit; offset += CLAIM_LONGS) {
+            long key = claims[offset + 4];
             keys[count] = key;
-            values[count] = value;
-            // Adds 1 if both are in range; a branch here would be unpredictable.
-            count += (int) (~((key - firstKey) | (lastKey - key) | (value - firstValue) | (lastValue - value)) >>> 63);
+            values[count] = claims[offset];
+            // Adds 1 if fromKey <= key < toKey; a branch here would be unpredictable.
+            count += (int) ((~(key - fromKey) & (key - toKey)) >>> 63);
         }
         into.count = count;
     }

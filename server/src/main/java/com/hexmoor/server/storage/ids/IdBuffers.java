@@ -24,7 +24,7 @@ final class IdBuffers {
         this.queue = queue;
         this.partitions = partitions;
         this.capacity = capacity;
-        active = new IdBuffer(capacity);
+        active = new IdBuffer(Math.min(capacity, IdBuffer.SHARD_ENTRY_COUNT));
     }
 
     IdBuffer getActive() {
@@ -54,9 +54,13 @@ final class IdBuffers {
         return entryCount;
     }
 
-    /** Returns about the highest position that has claimed an id since opening. */
+    /** Returns the highest position that has claimed an id since opening. */
     long getLatestPosition() {
         return Math.max(frozenPosition, active.getLatestPosition());
+    }
+
+    boolean isActiveFull() {
+        return active.getEntryCount() >= active.capacity;
     }
 
     boolean isFlushing() {
@@ -64,11 +68,11 @@ final class IdBuffers {
     }
 
     boolean isFlushUrgent() {
-        return active.getEntryCount() >= capacity / 4;
+        return active.getEntryCount() >= active.capacity / 4;
     }
 
     boolean isBacklogged() {
-        return getEntryCount() >= 3L * capacity;
+        return getEntryCount() >= Math.max(3L * capacity, IdIndex.MIN_BACKLOG_ENTRY_COUNT);
     }
 
     /** Runs onFlushed when exactly the claims so far are in runs. One call may wait at a time. */
@@ -84,16 +88,15 @@ final class IdBuffers {
         }
     }
 
-    /** Has the claims through position flushed, and returns whether they are, and no flush is in progress. */
-    boolean flushThrough(long position) {
-        if (frozen.isEmpty() && active.getFirstPosition() <= position) {
-            freezeActive();
-        }
-        return !isFlushing && listBuffers().stream().allMatch(buffer -> buffer.getFirstPosition() > position);
+    /** Returns whether the claims through position are in runs, and no flush is in progress. */
+    boolean isFlushedThrough(long position) {
+        return !isFlushing
+                && active.getFirstPosition() > position
+                && frozen.stream().allMatch(buffer -> buffer.getFirstPosition() > position);
     }
 
     void startFlushIfDue() {
-        if (frozen.isEmpty() && active.getEntryCount() >= capacity) {
+        if (frozen.isEmpty() && isActiveFull()) {
             freezeActive();
         }
         if (!isFlushing && !frozen.isEmpty()) {
@@ -105,7 +108,9 @@ final class IdBuffers {
     private void freezeActive() {
         frozenPosition = getLatestPosition();
         frozen.add(active);
-        active = spare == null ? new IdBuffer(capacity) : spare;
+        // Buffers grow only if they fill, so a quiet ledger's claims touch few cache lines.
+        int nextCapacity = (int) Math.min(capacity, active.capacity * (isActiveFull() ? 4L : 1));
+        active = spare != null && spare.capacity == nextCapacity ? spare : new IdBuffer(nextCapacity);
         spare = null;
     }
 

@@ -6,13 +6,14 @@ import java.util.List;
 
 /**
  * One blocked Bloom filter over the hot keys, so a fresh id costs one cache line however many runs exist. It has a page
- * for each key prefix. It grows, and drops the keys that are no longer hot, by rebuilding one page at a time. Threads may
- * use distinct shards concurrently.
+ * for each key prefix. It grows, and drops the keys that are no longer hot, by rebuilding one page at a time.
  */
 final class IdFilter {
-    private static final int REBUILD_BITS_PER_KEY = 24;
-    private static final int TARGET_BITS_PER_KEY = 96;
+    private static final int REBUILD_BITS_PER_KEY = 22;
+    private static final int TARGET_BITS_PER_KEY = 66;
     private static final int MIN_PAGE_BLOCKS = 32;
+    /** A rebuild needs one spare page. */
+    private static final int MIN_PAGE_COUNT = 8;
     /** With more pages, their array headers would leave the cache, and each bounds check would be a second miss. */
     private static final int MAX_PAGE_COUNT = 64;
     /** G1 puts a large array at a region boundary, so after its 16-byte header this index starts a cache line. */
@@ -32,7 +33,7 @@ final class IdFilter {
 
     /** If isPreallocated, {@link #load} allocates all of memoryBytes, and the filter never grows. */
     IdFilter(long memoryBytes, boolean isPreallocated) {
-        int pageCount = Math.clamp(Long.highestOneBit(memoryBytes >>> 23), IdIndex.SHARD_COUNT, MAX_PAGE_COUNT);
+        int pageCount = Math.clamp(Long.highestOneBit(memoryBytes >>> 23), MIN_PAGE_COUNT, MAX_PAGE_COUNT);
         pages = new long[pageCount][];
         removedCounts = new long[pageCount];
         pageBits = Integer.numberOfTrailingZeros(pageCount);
@@ -128,7 +129,7 @@ final class IdFilter {
         }
 
         /** Adds buffers, which must hold every hot key that the runs lacked, and installs the page. */
-        void finish(List<IdSource> buffers) {
+        void finish(List<IdBuffer> buffers) {
             addSources(page, index, buffers, 0, bufferedEntries);
             sparePage = pages[index].length == length ? pages[index] : new long[0];
             pages[index] = page;

@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
  * from the recent claims, and intervals prove it absent from the older ones. What they cannot prove becomes a cold check,
  * which reads files in the background. docs/ids.md describes the design.
  *
- * <p>Workers may call {@link #prefetchAll}, {@link #claim}, {@link #claimFresh} and {@link #startCheck} concurrently for
- * distinct shards. Every other method belongs to the node thread, while no worker runs. Only opening reads the disk.
+ * <p>One thread at a time may use it. {@link #prefetchAll}, {@link #claim}, {@link #claimFresh} and {@link #startCheck}
+ * touch nothing outside the index, so a worker may call them. Only opening reads id files on the calling thread.
  */
 public final class IdIndex {
-    public static final int SHARD_COUNT = 8;
-
     // The results of a lookup, besides a position.
     public static final long NOT_FOUND = 0;
     public static final long UNAVAILABLE = -1;
@@ -33,6 +31,8 @@ public final class IdIndex {
     private static final long MAY_BE_UNFILTERED = -2;
 
     private static final int MANIFEST_VERSION = 2;
+    /** Fewer hot ids take too little memory to be worth a pause, however small the buffers and partitions. */
+    static final int MIN_BACKLOG_ENTRY_COUNT = 4096;
 
     /**
      * Figures for metrics and benchmarks. The counters start at opening.
@@ -76,7 +76,7 @@ public final class IdIndex {
     // A node calls many mostly idle indexes in each turn, and inspecting all their parts would miss the cache.
     private final int maintenanceClaimCount;
     private long newClaimCount;
-    private boolean awaitsCompletion = true;
+    private boolean needsMaintenance = true;
     private long nextMaintenanceNanos;
 
     /**
@@ -121,13 +121,8 @@ public final class IdIndex {
         view = new IdView(tiers, partitions);
     }
 
-    public static int getShard(long hash) {
-        return (int) (hash >>> 61);
-    }
-
     /** Must precede claiming the first count hashes. It loads the memory for that, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
-        // Workers may lose each other's updates, which only delays the next maintenance.
         newClaimCount += count;
         return filter.prefetchAll(hashes, count);
     }
@@ -176,7 +171,9 @@ public final class IdIndex {
             return 0;
         }
         checks.startAdded(runtime.getNanoTime());
-        return checks.deliverResults(listener);
+        int deliveredCount = checks.deliverResults(listener);
+        needsMaintenance |= buffers.isActiveFull();
+        return deliveredCount;
     }
 
     /**
@@ -191,7 +188,7 @@ public final class IdIndex {
         checks.startAdded(runtime.getNanoTime());
         checks.encode(manifest);
         checkpointPartCount = 2;
-        awaitsCompletion = true;
+        needsMaintenance = true;
         Runnable onPartCompleted = () -> {
             if (--checkpointPartCount == 0) {
                 onDurable.accept(manifest.toByteArray());
@@ -228,7 +225,7 @@ public final class IdIndex {
      * @throws CorruptDataException if a background task found a local file damaged
      */
     public long doWork(long nowNanos) {
-        if (awaitsCompletion || newClaimCount >= maintenanceClaimCount || nowNanos >= nextMaintenanceNanos) {
+        if (needsMaintenance || newClaimCount >= maintenanceClaimCount || nowNanos >= nextMaintenanceNanos) {
             nextMaintenanceNanos = runMaintenance(nowNanos);
         }
         if (!checks.hasChecks()) {
@@ -242,8 +239,10 @@ public final class IdIndex {
 
     /** Returns true while local background work is so far behind that the caller should stop claiming. */
     public boolean isBacklogged() {
-        boolean mayBeBehind = awaitsCompletion || newClaimCount >= maintenanceClaimCount;
-        return (mayBeBehind && (buffers.isBacklogged() || tiers.isBacklogged()))
+        boolean mayBeBehind = needsMaintenance || newClaimCount >= maintenanceClaimCount;
+        return (mayBeBehind
+                        && getHotCount() >= MIN_BACKLOG_ENTRY_COUNT
+                        && (buffers.isBacklogged() || tiers.isBacklogged()))
                 || (checks.hasChecks() && runner.getLocalCount() > limits.runningCheckCount());
     }
 
@@ -331,7 +330,7 @@ public final class IdIndex {
         long deadlineNanos = Math.min(
                 rebuildFilterIfDue(nowNanos),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
-        awaitsCompletion = isRebuildingFilter
+        needsMaintenance = isRebuildingFilter
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || !jobs.isIdle()
@@ -347,13 +346,9 @@ public final class IdIndex {
     }
 
     private void sealIfDue() {
-        long latestPosition = buffers.getLatestPosition();
-        // The first call is cheap, and rarely finds a partition.
-        if (partitions.findDuePosition(latestPosition, Long.MAX_VALUE) > 0) {
-            long duePosition = partitions.findDuePosition(latestPosition, checks.findOldestPosition());
-            if (duePosition > 0 && buffers.flushThrough(duePosition)) {
-                partitions.startSeal();
-            }
+        long duePosition = partitions.findDuePosition(buffers.getLatestPosition(), checks.getOldestPosition());
+        if (duePosition > 0 && buffers.isFlushedThrough(duePosition)) {
+            partitions.startSeal();
         }
     }
 
@@ -370,9 +365,7 @@ public final class IdIndex {
         IdFilter.Rebuild rebuild = filter.new Rebuild(getHotCount(), tiers.getRemovedCount());
         List<IdRun> runs = tiers.getFilteredRuns();
         directory.queue.execute(() -> rebuild.addRuns(runs, jobs.scratch.entries()), () -> {
-            rebuild.finish(buffers.listBuffers().stream()
-                    .map(buffer -> buffer.selectPositions(0, Long.MAX_VALUE >>> IdSource.TAG_BITS))
-                    .toList());
+            rebuild.finish(buffers.listBuffers());
             isRebuildingFilter = false;
         });
         return Long.MAX_VALUE;

@@ -23,8 +23,11 @@ final class IdIntervals {
     /** The components of each interval, in one array so that a lookup misses the cache only once or twice. */
     private final long[] fields;
 
+    private final long lastDomain;
+
     private IdIntervals(List<IdInterval> sorted) {
         fields = new long[INTERVAL_LONGS * sorted.size()];
+        lastDomain = sorted.isEmpty() ? Long.MIN_VALUE : sorted.getLast().domain();
         int offset = 0;
         for (IdInterval interval : sorted) {
             fields[offset++] = interval.domain();
@@ -116,6 +119,9 @@ final class IdIntervals {
     }
 
     boolean contains(long domain, long high, long low) {
+        if (domain > lastDomain) {
+            return false;
+        }
         // Finds the first interval that does not end before the id.
         int index = 0;
         for (int limit = getCount(); index < limit; ) {

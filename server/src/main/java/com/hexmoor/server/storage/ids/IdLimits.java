@@ -18,7 +18,7 @@ record IdLimits(
         long partitionPositions) {
     static IdLimits create(Settings settings, long memoryBytes) {
         int bufferEntryCount = settings.getInt(
-                "id_buffer_entries", Math.clamp(memoryBytes / 16 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 20));
+                "id_buffer_entries", Math.clamp(memoryBytes / 10 / IdBuffer.BYTES_PER_ENTRY, 16, 1 << 19));
         int intervalCount = settings.getInt("id_interval_limit", Math.clamp(memoryBytes / 4096, 256, 32_768));
         long summaryCacheBytes = Math.min(memoryBytes / 32, 32 << 20);
         // Two interval sets, two histograms, and the scratch space of background jobs.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class IdPartitions {
     /** Stands for all partitions whose sealing has started. A claim is this late only if its cold check was stalled. */
     private static final long LATE = -1;
+    /** Looking for order in random ids costs more than indexing them, so it is repeated only this rarely. */
+    private static final int RANDOM_DOMAIN_PARTITIONS = 256;
 
     private final IdDirectory directory;
     private final IdRunJobs jobs;
@@ -25,6 +27,8 @@ final class IdPartitions {
     private final Consumer<SealedName> onFileSealed;
     /** By partition number. After opening, only tasks of the directory's queue use it. */
     private final TreeMap<Long, PartitionHistogram> histograms = new TreeMap<>();
+    /** The last partition in which each domain is taken to be random. Only tasks use it. */
+    private final Map<Long, Long> randomDomains = new TreeMap<>();
 
     private long partitionPositions;
     private long sealedPosition;
@@ -127,6 +131,13 @@ final class IdPartitions {
         }
     }
 
+    private PartitionHistogram createHistogram(long number) {
+        Map.Entry<Long, PartitionHistogram> previous = histograms.lowerEntry(number);
+        var histogram = new PartitionHistogram(intervalLimit, previous == null ? null : previous.getValue());
+        randomDomains.keySet().forEach(histogram::collapseDomain);
+        return histogram;
+    }
+
     private void extendLocalIntervals(List<IdInterval> parts) {
         IdIntervals extended = localIntervals.addAll(parts, intervalLimit);
         localIntervals = extended;
@@ -189,9 +200,7 @@ final class IdPartitions {
             if (number == LATE) {
                 return new Part(new PartitionHistogram(intervalLimit, null), 1, latePosition);
             }
-            Map.Entry<Long, PartitionHistogram> previous = histograms.lowerEntry(number);
-            PartitionHistogram histogram = histograms.computeIfAbsent(
-                    number, _ -> new PartitionHistogram(intervalLimit, previous == null ? null : previous.getValue()));
+            PartitionHistogram histogram = histograms.computeIfAbsent(number, _ -> createHistogram(number));
             return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
         }
 
@@ -228,11 +237,18 @@ final class IdPartitions {
         }
 
         void classifyIds() {
-            var classification = histograms.firstEntry().getValue().classifyIds(newCatalog.intervals());
+            randomDomains.values().removeIf(lastNumber -> lastNumber <= number);
+            var classification =
+                    histograms.firstEntry().getValue().classifyIds(newCatalog.intervals(), this::skipDomain);
             orderedIntervals = IdIntervals.cover(classification.ordered(), intervalLimit);
             unorderedTags = classification.unorderedTags();
             unorderedCount = PartitionHistogram.countIds(classification.unordered());
             extendLocalIntervals(classification.unordered());
+        }
+
+        private void skipDomain(long domain) {
+            randomDomains.put(domain, number + RANDOM_DOMAIN_PARTITIONS);
+            histograms.tailMap(number, false).values().forEach(histogram -> histogram.collapseDomain(domain));
         }
 
         void writeUnorderedRun() {

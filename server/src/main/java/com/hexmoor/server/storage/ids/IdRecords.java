@@ -26,6 +26,6 @@ public interface IdRecords {
     /** Returns the node thread's matcher, for records that are in memory or not sealed. */
     Matcher getMatcher();
 
-    /** Runs task on queue with a matcher for any record, and then onDone, even if a record's unavailability ended task. */
-    void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone);
+    /** Runs task on queue with a matcher for the records through maxPosition, and then onDone, even if a record's unavailability ended task. */
+    void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone);
 }

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,16 @@ final class PartitionHistogram {
         }
     }
 
+    /** Keeps only the lowest and highest id of domain, which then counts as unordered. */
+    void collapseDomain(long domain) {
+        initialShifts.put(domain, DomainHistogram.ID_BITS);
+        DomainHistogram histogram = byDomain.get(domain);
+        if (histogram != null) {
+            bucketCount -= histogram.getBucketCount() - 1;
+            histogram.coarsen(1);
+        }
+    }
+
     List<IdInterval> listIntervals() {
         return domains.stream()
                 .flatMap(domain -> domain.listIntervals().stream())
@@ -80,7 +91,7 @@ final class PartitionHistogram {
      * A domain is unordered if its ids do not ascend, or if half of them lie in sealedIntervals, as with more prefixes
      * than intervals. Fresh ids would otherwise have to be looked up in ever more partitions.
      */
-    Classification classifyIds(IdIntervals sealedIntervals) {
+    Classification classifyIds(IdIntervals sealedIntervals, LongConsumer onRandomDomain) {
         var unorderedTags = new BitSet();
         for (DomainHistogram domain : domains) {
             List<IdInterval> intervals = domain.listIntervals();
@@ -89,6 +100,9 @@ final class PartitionHistogram {
                     .toList();
             if (2 * countIds(covered) > countIds(intervals) || !domain.isOrdered()) {
                 unorderedTags.set(IdKey.getTag(domain.domain));
+                if (domain.looksRandom()) {
+                    onRandomDomain.accept(domain.domain);
+                }
             }
         }
         List<IdInterval> ordered = new ArrayList<>();

@@ -210,7 +210,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     }
 
     @Override
-    public void scan(BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
+    public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
         queue.execute(() -> task.accept(getMatcher()), onDone);
     }
 

@@ -122,7 +122,7 @@ class IdIndexTest {
     @Test
     void reportsBacklogUntilBuffersAreWritten() {
         var fixture = new IdIndexFixture(4, 4096, Map.of());
-        fixture.submitFresh(IdPattern.RANDOM, 100);
+        fixture.submitFresh(IdPattern.RANDOM, 5000);
         assertThat(fixture.index.isBacklogged()).isTrue();
         fixture.harness.runUntil(() -> !fixture.index.isBacklogged());
         fixture.checkLookups(1);

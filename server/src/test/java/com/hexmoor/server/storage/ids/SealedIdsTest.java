@@ -36,6 +36,8 @@ class SealedIdsTest {
     void thousandsOfPrefixesKeepTheirOwnIntervals() {
         var fixture = new IdIndexFixture(1, 16 << 20, Map.of("id_partition_positions", "10000"));
         fixture.submitSteadily(IdPattern.MANY_PREFIXES, 100_000);
+        fixture.completeCheckpoint();
+        fixture.harness.runFor(10 * Scheduler.SECOND);
         IdIndex.Statistics statistics = fixture.index.getStatistics();
         assertThat(statistics.intervalCount()).isEqualTo(2000);
         assertThat(statistics.checkCount()).isLessThan(20);
