@@ -12,8 +12,8 @@ import java.util.ArrayDeque;
  */
 final class AdmissionWindow {
 
-    /** Bounds the latency from queues that no ledger reports, such as the sequencer's. */
-    private static final double MAX_LATENCY_MILLIS = 250;
+    /** Bounds the latency from queues that no ledger reports, such as the sequencer's, in target delays. */
+private static final int MAX_UNREPORTED_DELAYS = 2;
 
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 
@@ -84,7 +84,7 @@ final class AdmissionWindow {
         // A step that is the same on every gateway makes their shares converge.
         double stepCost = minCost * Math.max(0.25, 1 - (double) backlogMillis / targetDelayMillis);
         double adjustedCost = meanCostInFlight + stepCost + costPerMilli * (targetDelayMillis - backlogMillis);
-        double maxCost = floorCost + burstCost + costPerMilli * MAX_LATENCY_MILLIS;
+        double maxCost = floorCost + burstCost + costPerMilli * MAX_UNREPORTED_DELAYS * targetDelayMillis;
         return Math.clamp(adjustedCost, floorCost, maxCost);
     }
 
