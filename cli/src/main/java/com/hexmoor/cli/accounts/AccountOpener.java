@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class AccountOpener {
     private static final int BATCH_SIZE = 4096;
 
+    /** More would only overflow the gateway's queue, and be refused and sent again. */
+    private static final int MAX_UNANSWERED_COUNT = 16 * BATCH_SIZE;
+
     private final HexmoorClient client;
     private final long totalCount;
     private final LongFunction<String> describeTag;
@@ -63,7 +66,9 @@ public final class AccountOpener {
     private void submitBatch() {
         if (!results.isStopped) {
             client.submitBatch(batch, results);
-            int answerCount = results.answers.drainPermits();
+            int excessCount = Math.max(0, unansweredCount + batch.getCount() - MAX_UNANSWERED_COUNT);
+            results.answers.acquireUninterruptibly(excessCount);
+            int answerCount = excessCount + results.answers.drainPermits();
             unansweredCount += batch.getCount() - answerCount;
             progress.addCount(answerCount);
         }

@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
 final class AdmissionWindow {
 
     /** Bounds the latency from queues that no ledger reports, such as the sequencer's, in target delays. */
-private static final int MAX_UNREPORTED_DELAYS = 2;
+    private static final int MAX_UNREPORTED_DELAYS = 2;
 
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 

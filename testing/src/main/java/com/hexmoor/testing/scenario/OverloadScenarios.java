@@ -140,8 +140,8 @@ final class OverloadScenarios {
         try (HexmoorClient client = HexmoorClient.connect(
                 quiet, ClientOptions.DEFAULTS.withPreferredGateway(0).withRetryRefusals(false))) {
             // Lets the slower replicas finish the previous load.
-Thread.sleep(1000L * LEAD_SECONDS);
-// An account's first statement builds summaries of the history.
+            Thread.sleep(1000L * LEAD_SECONDS);
+            // An account's first statement builds summaries of the history.
             Request statement = createStatement(0, 10);
             client.sendRequest(statement, Reply.Statement.class).join();
             var transfers = new MemberLoad(quiet, mix, createIdKey(), QUIET_RATE, durationSeconds);
