@@ -48,6 +48,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
     private int drainTicks;
     private Refusal latestFailure =
             new Refusal(ResultCode.GATEWAY_UNAVAILABLE, "no gateway answered before the deadline");
+    private int ledgerCount;
     private int nextGateway;
     private int ticksUntilNextAttempt;
 
@@ -194,6 +195,12 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     @Override
     public void onWelcome(GatewayConnection connection, Welcome welcome) {
+        if (welcome.ledgers().size() < ledgerCount) {
+            // It would refuse operations on the newer ledgers as invalid, and they would not be retried.
+            connection.onClosed("it has not learned of the newest ledger");
+            return;
+        }
+        ledgerCount = welcome.ledgers().size();
         transport.addGateways(welcome.gateways());
         if (handshakes.remove(connection)) {
             closeHandshakes();

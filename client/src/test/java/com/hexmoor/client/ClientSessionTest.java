@@ -168,6 +168,18 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void sendsNothingToAGatewayThatLacksAKnownLedger() {
+        FakeGateways.Link first = connect(3, true).sendWelcome(List.of("USD", "CHF"));
+        submit(1);
+        first.listener.onClosed("reset");
+        FakeGateways.Link outdated = gateways.getLastLink().sendWelcome();
+
+        assertThat(outdated.receivedIds).isEmpty();
+        assertThat(gateways.getLastLink().sendWelcome(List.of("USD", "CHF")).receivedIds)
+                .containsExactly(1L);
+    }
+
+    @Test
     void keepsGatewayThatAnswersPings() {
         FakeGateways.Link link = connect(2, true);
         submit(1);

@@ -223,6 +223,7 @@ public final class SequencerNode implements Node {
                     log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
             proposer = new Proposer(runtime, raft, log, state);
             gateways.setProposer(proposer);
+            archiver.onElected();
         }
     }
 

@@ -40,6 +40,7 @@ public final class StateArchiver {
     private @Nullable SequencerState restoredState;
     private @Nullable TokenTable uploadedTokens;
     private long uploadedLayoutVersion;
+    private long firstUploadNanos;
     private long nextVerifyNanos;
     private long nextAttemptNanos;
     private @Nullable String failure;
@@ -80,10 +81,16 @@ public final class StateArchiver {
         return null;
     }
 
+    /** Delays a new leader's first upload, which would compete with the backlog of the election. */
+    void onElected() {
+        firstUploadNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+    }
+
     /** Uploads what has changed. Only a leader that has committed in its term calls it. */
     void uploadState(TokenTable tokens, long nowNanos) {
         ClusterConfig cluster = runtime.getCluster();
         if (archive == null
+                || nowNanos < firstUploadNanos
                 || (tokens.equals(uploadedTokens)
                         && cluster.layout().version() == uploadedLayoutVersion
                         && nowNanos < nextVerifyNanos)) {

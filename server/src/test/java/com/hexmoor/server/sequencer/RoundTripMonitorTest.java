@@ -22,6 +22,18 @@ class RoundTripMonitorTest {
     }
 
     @Test
+    void aVerySlowLeaderGivesWayWithinASecond() {
+        commitForTwentySeconds();
+        group.cluster.getNetwork().setExtraLatencyNanos(leader, 20 * MILLISECOND);
+        for (int step = 0; step < 80; step++) {
+            group.runOnGateway(0, gateway -> gateway.appendTransfers(SequencerGroup.USD, 1));
+            group.scheduler.runFor(10 * MILLISECOND);
+        }
+        assertThat(countTransfers()).isEqualTo(1);
+        assertThat(group.findLeader()).isNotIn(leader, SequencerGroup.NO_LEADER);
+    }
+
+    @Test
     void aSlowFollowerCausesNoTransfer() {
         addLatency((leader + 1) % 3);
         commitForTwentySeconds();

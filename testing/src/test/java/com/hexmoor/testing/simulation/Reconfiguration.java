@@ -1,5 +1,6 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 
 import com.hexmoor.protocol.codec.ByteReader;
@@ -11,6 +12,7 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -75,9 +77,28 @@ final class Reconfiguration {
         return workload.submitOperations(createClient(), operations);
     }
 
+    /** A gateway that is cut off from the cluster answers unknown_ledger, and a client cannot learn the code from it. */
+    private void useLedgerWhenKnown(String code) {
+        boolean isKnown = context.findMachines(node -> node.role() == Role.GATEWAY).stream()
+                .map(SimulatedMachine::getProcess)
+                .allMatch(process ->
+                        process == null || process.getCluster().ledgers().contains(code));
+        if (isKnown) {
+            useLedger(code);
+            return;
+        }
+        pendingCount++;
+        context.getScheduler().schedule(10 * MILLISECOND, () -> {
+            pendingCount--;
+            useLedgerWhenKnown(code);
+        });
+    }
+
     private void startRandomChange(String name) {
         switch (random.drawInt(0, 5)) {
-            case 0 -> changeLayout(layout -> LayoutChanges.addLedger(layout, name, List.of()), () -> useLedger(name));
+            case 0 ->
+                changeLayout(
+                        layout -> LayoutChanges.addLedger(layout, name, List.of()), () -> useLedgerWhenKnown(name));
             case 1, 2 -> {
                 Role role = random.pickElement(ADDED_ROLES);
                 int zone = random.drawInt(0, 2);
