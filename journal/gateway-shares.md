@@ -34,6 +34,10 @@ and admission refused 40,000 of the noisy member's transfers, which points behin
 `/readyz`, which crosses the link, an I/O thread and the node thread, took at most 48 ms. The member also takes two thirds of
 this cluster's closed-loop throughput, at which the mean latency inside the gateway was 32 ms.
 
+On one machine with a load average of 30 to 60 from other work, step 5 gave 1,966 and 487 ms in one run, and 157 and 39 ms in
+another. In the second, 17 of 20 seconds were at 52 ms or less, neither the gateway nor the clients had an allocation stall, and the
+gateway answered `/metrics` within 40 ms throughout.
+
 Lowering the JSON threads' priority to nice 10 made that mean 43 ms, and was dropped.
 
 The generator had too few ports for 16,500 silent connections. On one machine the quiet member's p99 was 32 and 22 ms, with no failure.
