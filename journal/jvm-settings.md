@@ -22,6 +22,36 @@ The first guess was G1 everywhere, on the grounds that hot paths allocate little
 
 Ledger nodes, standbys and relays therefore moved to Parallel, and later to Serial with pretenuring, while sequencers and gateways moved from G1 to ZGC; [cluster-latency.md](cluster-latency.md) has those measurements. G1's goal of 10 ms did not hold on a machine with a load average above 50: 56 young collections of a small cluster took 43 ms at p50 and 113 ms at most, while the nodes were warming up.
 
+## First touches
+
+On these virtual machines the first touch of a page costs about 4 ms a megabyte: writing 700 MB took 2.7 s of system time into
+untouched memory, and 0.22 s into reused pages.
+
+| Option | Start | Collections |
+|---|---|---|
+| A small `-Xms` that grows, as on shared hosts before | At once | 130 to 440 ms, on all three replicas together; the collector took 6 to 14% of a core at 600,000 transfers/s |
+| `AlwaysPreTouch`, as on dedicated hosts before | 70 to 100 s for 19 GB on a fresh machine | 10 to 25 ms |
+| `-Xms1g` with `AlwaysPreTouch` | Not timed | Still 15% of a core; 636,000 and 598,000/s against 637,000 and 662,000/s |
+| **`-Xms` equal to `-Xmx`, and a thread that populates 512 MiB ahead of use** | At once | Under 4% of a core |
+
+The thread moves the cost and does not remove it. It took 2 to 5% of a core on each of three ledger processes of a host, and 20 to
+55% on nodes that allocated many arrays above the pretenuring threshold. Raising that threshold to 4 MB gave 822,000/s
+against 804,000/s with a worse p99 (113 against 77 ms), in single runs.
+
+## Deoptimization
+
+We guessed that compiling untaken branches (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) would hide the first stall or
+failover, without any warm-up code. On three eight-core machines, alternating:
+
+| Measure | Default | Without traps |
+|---|---|---|
+| Closed loop, bound by one ledger thread | 637,000; 662,000/s | 557,000; 606,000/s |
+| Seconds from a cold start to 800,000/s, three ledger processes a host, one run | 26 | 12 |
+| p50 at 200,000/s | 12.2; 11.0 ms | 16.0; 12.8 ms |
+| Worst p99 of a second while a zone is paused and returns | 32; 24 ms | 37; 42 ms |
+
+It warms up sooner, but hides nothing and costs a tenth of the peak for good, so it is not used.
+
 ## Start-up
 
 CPU time of one ledger node until a second after it answers HTTP, three alternating runs on a heavily loaded 32-core machine:
