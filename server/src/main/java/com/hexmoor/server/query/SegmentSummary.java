@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentSummary {
     private static final int BLOCK_BYTES = 16 << 10;
 
-    /** Rows are sorted and encoded in runs, which are then merged, so that a segment's rows are never all in memory. */
-    private static final int ROWS_PER_RUN = 1 << 17;
+    /** Rows are sorted and encoded in runs, which are then merged, so that no array is large enough for the old generation. */
+    private static final int ROWS_PER_RUN = 24_000;
 
     /**
      * What a segment holds for one account.

@@ -81,6 +81,7 @@ final class Replica implements ReplicaView {
                 runtime,
                 directory.getDirectory(ReplicaPart.HISTORY),
                 checkpointPosition,
+                memory.getTotalBytes(),
                 ArchivedHistory.open(runtime, ledger));
         // An open file would keep its disk space after the rebuild has deleted it.
         try {

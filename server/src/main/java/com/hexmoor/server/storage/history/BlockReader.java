@@ -6,7 +6,8 @@ import com.hexmoor.server.runtime.CorruptDataException;
 
 /** Reads the blocks of segment files for one thread. It reads ahead while its caller asks for consecutive blocks. */
 final class BlockReader {
-    private static final int MAX_READ_BYTES = 1 << 20;
+    private static final int MAX_LOCAL_READ_BYTES = 96 << 10;
+    private static final int MAX_ARCHIVE_READ_BYTES = 1 << 20;
 
     final RecordBlock block = new RecordBlock(0);
 
@@ -19,7 +20,8 @@ final class BlockReader {
     /** Loads the block with the first record at or after position, which must be written, and its late outcomes. */
     void loadBlock(SegmentStore store, LateOutcomes lateOutcomes, long position) {
         if (position != nextPosition || !unreadBlocks.hasRemaining()) {
-            int maxBytes = position == nextPosition ? Math.min(MAX_READ_BYTES, 4 * buffer.getLength()) : 0;
+            int limitBytes = position > store.deleted.lastPosition() ? MAX_LOCAL_READ_BYTES : MAX_ARCHIVE_READ_BYTES;
+            int maxBytes = position == nextPosition ? Math.min(limitBytes, 4 * buffer.getLength()) : 0;
             discardBuffer();
             store.readSegment(store.findSegment(position), segment -> {
                 if (!segment.contains(position)) {

@@ -46,20 +46,24 @@ public final class History {
     private long retainedPosition;
     private SegmentPrefix deletable;
 
-    /** Opens a history without an archive. */
+    /** Opens a node's only history, without an archive. */
     public History(NodeRuntime runtime, String directory, long checkpointPosition) {
-        this(runtime, directory, checkpointPosition, null);
+        this(runtime, directory, checkpointPosition, runtime.getMemoryBytes(), null);
     }
 
     /**
      * Restores the state of the last sync, reading a bounded amount.
      *
+     * @param memoryBytes the replica's share of the heap
      * @throws CorruptDataException if that state ends before checkpointPosition
      */
-    public History(NodeRuntime runtime, String directory, long checkpointPosition, @Nullable ArchivedHistory archive) {
-        long memoryBytes = runtime.getMemoryBytes()
-                / Math.max(1, runtime.getSelf().ledgers().size());
-        long configuredPageBytes = runtime.getCluster().settings().getLong("history_page_bytes", memoryBytes / 1024);
+    public History(
+            NodeRuntime runtime,
+            String directory,
+            long checkpointPosition,
+            long memoryBytes,
+            @Nullable ArchivedHistory archive) {
+        long configuredPageBytes = runtime.getCluster().settings().getLong("history_page_bytes", memoryBytes / 4096);
         int pageBytes = Math.clamp(configuredPageBytes, 4 << 10, 256 << 10);
         store = new SegmentStore(new HistoryDirectory(runtime.getDisk(), directory), archive, pageBytes);
         try {

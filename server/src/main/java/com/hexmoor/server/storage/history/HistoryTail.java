@@ -24,6 +24,12 @@ import java.util.function.Supplier;
  */
 final class HistoryTail {
     private static final int BLOCKS_PER_WRITE = 16;
+    private static final int MAX_MARK_INTERVAL_BYTES = 32 << 10;
+
+    /** Each mark in memory lengthens the interval by this, which keeps their number near 1,500. */
+    private static final long MARK_INTERVAL_STEP_BYTES = 32;
+
+    private static final int FRAME_OVERHEAD_BYTES = 1 << 10;
     private static final int MAX_JOURNAL_SLACK_BYTES = 8 << 20;
 
     /** Longer than a replica's own sync interval, so that it covers only the changes that come without input. */
@@ -43,8 +49,8 @@ final class HistoryTail {
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue syncQueue;
 
-    /** A reply to a sibling ends at a stored mark, so their distance follows the heap: at most 32 KiB of payloads. */
-    private final long markIntervalBytes;
+    /** A reply to a sibling ends at a stored mark, so a small heap needs them closer together. */
+    private final long minMarkIntervalBytes;
 
     private LogCursor mark = LogCursor.START;
     private long bytesSinceStoredMark;
@@ -80,7 +86,7 @@ final class HistoryTail {
             HistoryFormat.readVersion(frames.getFirst(), journalPath);
             segmentBytes = frames.getFirst().readVarint();
         }
-        markIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
+        minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocks = new RecentBlocks(segmentBytes, memoryBytes);
         writer = new SegmentWriter(store, segmentBytes);
         var blocksByFirstPosition = new TreeMap<Long, byte[]>();
@@ -138,7 +144,10 @@ final class HistoryTail {
         if (cursor.position() > mark.position()) {
             mark = cursor;
             isDirty = true;
-            if (bytesSinceStoredMark >= markIntervalBytes) {
+            if (bytesSinceStoredMark
+                    >= Math.min(
+                            MAX_MARK_INTERVAL_BYTES,
+                            minMarkIntervalBytes + MARK_INTERVAL_STEP_BYTES * store.activeMarks.getCount())) {
                 store.activeMarks.add(cursor);
                 bytesSinceStoredMark = 0;
             }
@@ -223,7 +232,13 @@ final class HistoryTail {
 
     /** Encodes a frame up to the writer's state. */
     private ByteWriter encodeFrame(boolean isComplete) {
-        var frame = new ByteWriter();
+        List<RecordBlock.Encoded> held = blocks.encodeHeldBlocks(mark.position());
+        List<RecordBlock.Encoded> changed = held.stream()
+                .filter(block -> isComplete || !journaledBlocks.contains(block))
+                .toList();
+        int blockBytes =
+                changed.stream().mapToInt(block -> block.bytes().length).sum();
+        var frame = new ByteWriter(blockBytes + blockBytes / 8 + FRAME_OVERHEAD_BYTES);
         if (isComplete) {
             frame.writeByte(HistoryFormat.VERSION).writeVarint(segmentBytes);
         }
@@ -231,10 +246,6 @@ final class HistoryTail {
         store.encodePrefixes(frame);
         store.activeMarks.encode(isComplete ? 0 : journaledPosition, mark.position(), frame);
         (isComplete ? lateOutcomes : unjournaledOutcomes).encode(frame);
-        List<RecordBlock.Encoded> held = blocks.encodeHeldBlocks(mark.position());
-        List<RecordBlock.Encoded> changed = held.stream()
-                .filter(block -> isComplete || !journaledBlocks.contains(block))
-                .toList();
         frame.writeVarint(changed.size());
         changed.forEach(block -> frame.writeSizedBytes(block.bytes()));
         journaledBlocks = Set.copyOf(held);

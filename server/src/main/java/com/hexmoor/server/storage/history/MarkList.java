@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class MarkList {
     private final TreeMap<Long, LogCursor> marksByPosition = new TreeMap<>();
 
+    synchronized int getCount() {
+        return marksByPosition.size();
+    }
+
     synchronized void add(LogCursor mark) {
         marksByPosition.put(mark.position(), mark);
     }

@@ -122,7 +122,7 @@ final class RecentBlocks {
     /** Reports that the next blockCount taken blocks can be read from the files. */
     void markWritten(int blockCount) {
         writtenSequence += blockCount;
-        for (; writtenSequence - firstSequence > maxHeldCount / 4; firstSequence++) {
+        for (; writtenSequence - firstSequence > maxHeldCount / 2; firstSequence++) {
             if (freeBlocks.size() < maxHeldCount / 4) {
                 freeBlocks.push(getBlock(firstSequence));
             }

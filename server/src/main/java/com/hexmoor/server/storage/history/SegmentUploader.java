@@ -108,7 +108,7 @@ final class SegmentUploader {
             switch (state) {
                 // Local damage, which a repair resolves, is the likely cause.
                 case CONFLICT -> segment.verifyBlocks();
-                // Writing to reused pages costs a tenth of the kernel time of growing the page cache.
+                // Its pages are better used for new writes.
                 case CONFIRMED -> file.evict(0, file.getSize());
                 case PENDING -> {}
             }

@@ -44,7 +44,7 @@ final class TailUploader {
         this.segments = segments;
         this.queue = queue;
         archive = context.archive;
-        maxObjectBytes = Math.clamp(context.runtime.getMemoryBytes() / 256, 1 << 10, 4 << 20);
+        maxObjectBytes = Math.clamp(context.runtime.getMemoryBytes() / 256, 1 << 10, 1 << 20);
         completeNanos = context.runtime.getNanoTime();
         nextRoundNanos = completeNanos + context.runtime.getRandom().nextLong(context.intervalNanos);
     }
@@ -109,6 +109,7 @@ final class TailUploader {
         }
         chain = scrubChain(chain, sample);
         endPosition = chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
+        var buffer = new ByteWriter();
         var added = new ArrayList<ArchivedHistory.Tail>();
         if (chain.isEmpty() && endPosition == through.position() && endPosition > 0) {
             // The log ends with a segment, whose marks need not include this one.
@@ -125,7 +126,7 @@ final class TailUploader {
             for (;
                     endPosition < through.position();
                     endPosition = added.getLast().lastPosition()) {
-                added.add(uploadTail(scanner, endPosition, through));
+                added.add(uploadTail(scanner, endPosition, through, buffer.clear()));
             }
         }
         tails.removeAll(added);
@@ -149,8 +150,8 @@ final class TailUploader {
         return chain;
     }
 
-    private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
-        var records = new ByteWriter();
+    private ArchivedHistory.Tail uploadTail(
+            HistoryScanner scanner, long afterPosition, LogCursor through, ByteWriter records) {
         long lastPosition = HistoryFetches.copyRecords(scanner, afterPosition, through, maxObjectBytes, records);
         var tail = new ArchivedHistory.Tail(afterPosition, lastPosition);
         ChecksummedObjects.write(archive.objects, archive.getKey(tail), records);

@@ -48,7 +48,8 @@ final class ArchivingReplicas {
 
     void startReplica(int replica) {
         machines.get(replica).start(runtime -> {
-            var history = new History(runtime, "history", 0, ArchivedHistory.open(runtime, 0));
+            var history =
+                    new History(runtime, "history", 0, runtime.getMemoryBytes(), ArchivedHistory.open(runtime, 0));
             histories[replica] = history;
             history.retainAfter(Long.MAX_VALUE);
             var maintenance = new HistoryMaintenance(
