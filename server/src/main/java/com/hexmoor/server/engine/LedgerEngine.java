@@ -7,12 +7,9 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.engine.plan.Decider;
 import com.hexmoor.server.engine.plan.OutcomeRecorder;
 import com.hexmoor.server.engine.plan.Plan;
-import com.hexmoor.server.engine.plan.PlanInput;
 import com.hexmoor.server.engine.plan.PlanPipeline;
 import com.hexmoor.server.engine.plan.PlanRunner;
 import com.hexmoor.server.engine.plan.ResultApplier;
-import com.hexmoor.server.engine.plan.SliceParser;
-import com.hexmoor.server.engine.plan.WorkerSelector;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.engine.state.AccountCaptures;
 import com.hexmoor.server.engine.state.AccountHash;
@@ -54,7 +51,7 @@ public final class LedgerEngine {
     private static final long TRIM_INTERVAL_NANOS = 100_000_000;
 
     private final Accounts accounts;
-    private final Boundaries boundaries = new Boundaries();
+
     private final OutcomeRecorder recorder;
     private final ResultApplier applier;
 
@@ -65,17 +62,11 @@ public final class LedgerEngine {
     private final int ledger;
     private final History history;
     private final IdKeys idKeys;
-    private final PlanRunner runner;
-    private final PlanPipeline pipeline;
-    private final PlanInput input = new PlanInput();
+
+    private final InputExecutor inputs;
+
     private final NodeRuntime runtime;
-    private final WorkerSelector selector = new WorkerSelector();
-    private final boolean selectsWorkers;
-    private final int parallelThreshold;
-    private final HistoryRecord record = new HistoryRecord();
-    private LogCursor cursor = LogCursor.START;
-    private long markedPosition;
-    private long lastOperationPosition;
+
     private boolean isHashingAccounts;
     private ReplicaReport.@Nullable Hash accountHash;
     private long nextTrimNanos;
@@ -89,7 +80,7 @@ public final class LedgerEngine {
         idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
         long hashRangePositions = 1L << hashRangeBits;
-        boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
+
         recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
         applier = new ResultApplier(graph, recorder, history);
@@ -97,17 +88,16 @@ public final class LedgerEngine {
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        runner = new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history);
-        parallelThreshold = getParallelThreshold(settings);
-        pipeline = new PlanPipeline(
-                input,
+        var runner = new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history);
+        var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
                 history,
                 runtime.getWorkers(),
-                () -> new Plan(input, ledger, ledgerCode, idKeys),
-                parallelThreshold);
-        selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
+                () -> new Plan(ledger, ledgerCode, idKeys),
+                getParallelThreshold(settings));
+        inputs = new InputExecutor(runtime, history, graph, applier, runner, pipeline);
+        inputs.boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
     }
 
     /** Returns the number of operations that are worth waking a worker. */
@@ -117,17 +107,17 @@ public final class LedgerEngine {
 
     /** Returns the end of the executed input; operations through it may still be undecided. */
     public LogCursor getCursor() {
-        return cursor;
+        return inputs.getCursor();
     }
 
     public long getDecidedPosition() {
         Decision oldest = graph.getOldest();
-        return oldest == null ? cursor.position() : oldest.position - 1;
+        return oldest == null ? getCursor().position() : oldest.position - 1;
     }
 
     /** Returns a position after which this ledger has no executed operation. */
     public long getLastOperationPosition() {
-        return lastOperationPosition;
+        return inputs.getLastOperationPosition();
     }
 
     public long getDecidedCount() {
@@ -181,7 +171,7 @@ public final class LedgerEngine {
         hashes.add(recorder.outcomeHash.closeRanges(getDecidedPosition()));
         if (graph.getUndecidedCount() == 0) {
             hashes.add(new ReplicaReport.Hash(
-                    cursor.position(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, getStateHash()));
+                    getCursor().position(), ReplicaReport.Scope.OUTCOMES_AND_ACCOUNTS, getStateHash()));
         }
         if (accountHash != null) {
             hashes.add(accountHash);
@@ -204,79 +194,32 @@ public final class LedgerEngine {
 
     /** Returns whether input through end notifies a boundary listener, which needs the node thread. */
     public boolean crossesBoundary(LogCursor end) {
-        return end.position() + 1 >= boundaries.getLimitPosition();
+        return inputs.crossesBoundary(end);
     }
 
     /**
-     * Executes the items of a slice that starts at the cursor, and applies the results that follow it. Those for earlier
-     * slices are applied first, which narrows the bounds that this slice's checks see.
+     * Executes consecutive slices, the first of which starts at the cursor. A slice that crosses a boundary must come alone.
      *
-     * @param repairNanos the time from which the slice's undecided operations are overdue
-     * @param mayUseWorkers false on a worker, which also requires that {@link #crossesBoundary} is false for end
+     * @param mayUseWorkers false on a worker, where no slice may cross a boundary
      */
-    public void executeSlice(
-            ByteReader items, LogCursor end, ByteReader results, long repairNanos, boolean mayUseWorkers) {
-        long startPosition = cursor.position();
-        startInput(items.getArray(), false, repairNanos);
-        var parser = new SliceParser(items, startPosition, input, history);
-        Runnable applyEarlierResults = () -> {
-            applier.addResults(results, 0, startPosition);
-            graph.resolveDecidedChecks();
-        };
-        runInput(
-                applyEarlierResults,
-                () -> parser.parseBefore(boundaries.getLimitPosition()),
-                mayUseWorkers ? items.getRemaining() / TYPICAL_ITEM_BYTES : 0);
-        while (parser.hasRemaining()) {
-            splitInputBefore(parser.getNextPosition());
-            parser.parseBefore(boundaries.getLimitPosition());
-        }
-        finishInput(end);
-        if (applier.hasSkippedLaterResults()) {
-            applyResults(results, startPosition, Long.MAX_VALUE);
-        }
+    public void executeSlices(List<SliceInput> slices, boolean mayUseWorkers) {
+        inputs.executeSlices(slices, mayUseWorkers);
     }
 
     /**
      * Executes history records that start at or before the cursor and end with a mark.
      *
      * @param inHistory whether they come from this replica's own history
+     * @param mayUseWorkers see {@link #executeSlices}
      */
-    public void executeRecords(byte[] bytes, int offset, int length, boolean inHistory, long repairNanos) {
-        executeRecords(bytes, offset, length, inHistory, repairNanos, true);
-    }
-
-    /** See {@link #executeSlice} for mayUseWorkers. */
     public void executeRecords(
             byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
-        startInput(bytes, inHistory, repairNanos);
-        LogCursor end = cursor;
-        for (int start = offset, next; start < offset + length; start = next) {
-            next = record.parse(bytes, start);
-            if (record.position <= cursor.position()) {
-                continue;
-            }
-            if (record.isMark()) {
-                end = record.getCursor();
-            } else {
-                splitInputBefore(record.position);
-                long slot = inHistory ? -1 : history.reserve(record.position, record.timeMillis, record.payloadLength);
-                input.addOperation(
-                        record.position,
-                        record.timeMillis,
-                        slot,
-                        record.outcome,
-                        record.payloadOffset,
-                        record.payloadLength);
-            }
-        }
-        runInput(() -> {}, () -> {}, mayUseWorkers ? input.count : 0);
-        finishInput(end);
+        inputs.executeRecords(bytes, offset, length, inHistory, repairNanos, mayUseWorkers);
     }
 
     /** Applies other replicas' reads and outcomes. */
     public void applyResults(ByteReader results) {
-        applyResults(results, 0, Long.MAX_VALUE);
+        inputs.applyResults(results);
     }
 
     /** Makes the next publication repeat the reads and chains of all undecided operations. */
@@ -304,7 +247,7 @@ public final class LedgerEngine {
 
     /** Visits every account as of the cursor, in steps of {@link #doWork}, and then passes that position to onCaptured. */
     public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
-        long position = cursor.position();
+        long position = getCursor().position();
         captures.captureAccounts(visitor, () -> onCaptured.accept(position));
     }
 
@@ -319,8 +262,8 @@ public final class LedgerEngine {
      * start captures, but the cursor is then still at the start of the input.
      */
     public void addBoundaryListener(long intervalPositions, LongConsumer onBoundary) {
-        boundaries.addListener(
-                (cursor.position() / intervalPositions + 1) * intervalPositions, intervalPositions, onBoundary);
+        inputs.boundaries.addListener(
+                (getCursor().position() / intervalPositions + 1) * intervalPositions, intervalPositions, onBoundary);
     }
 
     /** Starts a snapshot of the account table, which {@link #encodeState} at the same cursor completes. */
@@ -343,28 +286,23 @@ public final class LedgerEngine {
 
     /** Records the cursor in the history, where input without operations has advanced it. */
     public void markCursor() {
-        if (markedPosition < cursor.position()) {
-            history.appendMark(cursor);
-            markedPosition = cursor.position();
-        }
+        inputs.markCursor();
     }
 
     /** Encodes the state that the account table and the id index do not hold. */
     public void encodeState(ByteWriter out) {
-        cursor.encode(out);
+        getCursor().encode(out);
         out.writeSizedBytes(accounts.getIssued().toByteArray());
         recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
     }
 
     public void restoreState(ByteReader in) {
-        cursor = LogCursor.decode(in);
-        markedPosition = cursor.position();
-        lastOperationPosition = cursor.position();
-        boundaries.skipThrough(cursor.position());
+        inputs.restoreCursor(LogCursor.decode(in));
         accounts.restoreIssued(new BigInteger(in.readSizedBytes()));
         recorder.outcomeHash.decode(in);
         GraphCodec.decode(in, graph, account -> accounts.restoreQueue(account));
+        var record = new HistoryRecord();
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
             history.read(decision.position, record);
             if (record.outcome != Outcome.UNDECIDED) {
@@ -372,26 +310,6 @@ public final class LedgerEngine {
             }
         }
         graph.drain();
-    }
-
-    private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
-        applier.addResults(results, afterPosition, throughPosition);
-        runner.completeResults();
-    }
-
-    private void startInput(byte[] bytes, boolean inHistory, long repairNanos) {
-        input.repairNanos = repairNanos;
-        input.bytes = bytes;
-        input.inHistory = inHistory;
-        input.count = 0;
-    }
-
-    /** Executes the input so far, and notifies the listeners, if a boundary lies before position. */
-    private void splitInputBefore(long position) {
-        if (position >= boundaries.getLimitPosition()) {
-            runInput();
-            boundaries.notifyThrough(position - 1);
-        }
     }
 
     /** Skips the range that ends at lastPosition if the previous hash is still incomplete. */
@@ -402,39 +320,6 @@ public final class LedgerEngine {
                 isHashingAccounts = false;
                 accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value);
             });
-        }
-    }
-
-    /** Executes the operations that are already in the input. */
-    private void runInput() {
-        if (input.count > 0) {
-            runInput(() -> {}, () -> {}, input.count);
-        }
-    }
-
-    /** parallelOperationCount estimates the input's size, and is 0 if workers must not be used. */
-    private void runInput(Runnable applyResults, Runnable parseInput, int parallelOperationCount) {
-        boolean isLarge = parallelOperationCount >= parallelThreshold
-                && runtime.getWorkers().getWorkerCount() > 1;
-        long startNanos = isLarge ? runtime.getNanoTime() : 0;
-        pipeline.runInput(applyResults, parseInput, isLarge && selector.prefersWorkers());
-        if (input.count > 0) {
-            if (isLarge && selectsWorkers) {
-                selector.recordInput(input.count, runtime.getNanoTime() - startNanos);
-            }
-            lastOperationPosition = input.positions[input.count - 1];
-            input.count = 0;
-        }
-    }
-
-    private void finishInput(LogCursor end) {
-        splitInputBefore(end.position() + 1);
-        runInput();
-        cursor = end;
-        if (input.inHistory) {
-            markedPosition = end.position();
-        } else if (lastOperationPosition > markedPosition) {
-            markCursor();
         }
     }
 }

@@ -68,8 +68,14 @@ final class EngineHarness {
         var resultBytes = new ByteWriter();
         results.drainTo(resultBytes);
         var end = new LogCursor(engine.getCursor().position() + operations.size(), 0);
-        engine.executeSlice(
-                new ByteReader(items.toByteArray()), end, new ByteReader(resultBytes.toByteArray()), 0, true);
+        engine.executeSlices(
+                List.of(new SliceInput(
+                        new ByteReader(items.toByteArray()),
+                        end,
+                        new ByteReader(resultBytes.toByteArray()),
+                        0,
+                        () -> {})),
+                true);
     }
 
     int readStoredOutcome(long id) {

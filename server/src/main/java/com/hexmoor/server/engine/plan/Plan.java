@@ -35,7 +35,7 @@ public final class Plan extends Padded {
     private static final int EXPIRED_FLAG = 1 << 28;
     private static final int OPEN_FLAG = 1 << 29;
 
-    final PlanInput input;
+    PlanInput input = new PlanInput();
 
     int firstIndex;
     int operationCount;
@@ -75,8 +75,8 @@ public final class Plan extends Padded {
     /** An operation's checks are those from its element of this array to the next. */
     private int[] checkStarts = {0};
 
-    public Plan(PlanInput input, int ledger, String ledgerCode, IdKeys idKeys) {
-        this.input = input;
+    public Plan(int ledger, String ledgerCode, IdKeys idKeys) {
+
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
@@ -159,7 +159,8 @@ public final class Plan extends Padded {
                 + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
     }
 
-    void decode(int newFirstIndex, int count) {
+    void decode(PlanInput newInput, int newFirstIndex, int count) {
+        input = newInput;
         firstIndex = newFirstIndex;
         operationCount = count;
         if (count > routes.length) {

@@ -5,7 +5,9 @@ import java.util.Arrays;
 
 /** The undecoded operations of one input. */
 public final class PlanInput extends Padded {
-    public byte[] bytes = new byte[0];
+    private static final byte[] NO_BYTES = {};
+
+    public byte[] bytes = NO_BYTES;
 
     /** Whether the records are being replayed from this replica's history. */
     public boolean inHistory;
@@ -20,6 +22,19 @@ public final class PlanInput extends Padded {
     int[] knownOutcomes = new int[0];
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
+
+    public PlanInput reset(byte[] newBytes, boolean isInHistory, long newRepairNanos) {
+        bytes = newBytes;
+        inHistory = isInHistory;
+        repairNanos = newRepairNanos;
+        count = 0;
+        return this;
+    }
+
+    /** Lets go of the message that held the operations. */
+    public void releaseBytes() {
+        bytes = NO_BYTES;
+    }
 
     public void addOperation(
             long position, long timeMillis, long historySlot, int knownOutcome, int offset, int length) {

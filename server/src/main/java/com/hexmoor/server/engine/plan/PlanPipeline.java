@@ -3,6 +3,8 @@ package com.hexmoor.server.engine.plan;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -10,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes an input in two stages. <i>Preparing</i> parses it, decodes it into plans, writes their records and claims their
+ * Executes inputs in two stages. <i>Preparing</i> parses them, decodes them into plans, writes their records and claims their
  * ids. That depends only on the log, so workers do it ahead of <i>running</i> the plans, which one thread does in order.
  *
  * <p>The stages meet at no barrier. The running thread prepares whatever no worker has started, so it waits only for work in
@@ -24,7 +26,23 @@ public final class PlanPipeline {
     /** Preparing takes about as long as running, so further workers would only wait. */
     private static final int MAX_PREPARING_WORKERS = 2;
 
-    private final PlanInput input;
+    /** One input, with the work around it. */
+    public interface Step {
+        PlanInput getInput();
+
+        /** Fills the input, on any thread, possibly before earlier steps have run. */
+        default void parseInput() {}
+
+        /** Precedes the input's plans on the running thread. It must not use the history, which parsing may be using. */
+        default void beforePlans() {}
+
+        /** Follows the input's plans on the running thread. Later steps' records and ids may already exist. */
+        void afterPlans();
+    }
+
+    /** The operations of one plan start at firstIndex of input. */
+    private record PlanRange(PlanInput input, int firstIndex) {}
+
     private final PlanRunner runner;
     private final IdChecker idChecker;
     private final History history;
@@ -35,14 +53,13 @@ public final class PlanPipeline {
 
     /** A parallelThreshold below the size of a plan shortens the workers' plans, so that small inputs fill the ring too. */
     public PlanPipeline(
-            PlanInput input,
             PlanRunner runner,
             IdIndex idIndex,
             History history,
             WorkerPool workers,
             Supplier<Plan> createPlan,
             int parallelThreshold) {
-        this.input = input;
+
         this.runner = runner;
         this.history = history;
         this.workers = workers;
@@ -51,27 +68,23 @@ public final class PlanPipeline {
         parallelPlanOperations = Math.min(parallelThreshold, MAX_PLAN_OPERATIONS);
     }
 
-    /**
-     * Executes an input, on the calling thread alone unless usesWorkers is set.
-     *
-     * @param applyResults precedes the first plan on the running thread, and must not use the history
-     * @param parseInput fills the input, concurrently with applyResults
-     */
-    public void runInput(Runnable applyResults, Runnable parseInput, boolean usesWorkers) {
-        if (usesWorkers) {
-            workers.runAll(
-                    Math.min(workers.getWorkerCount(), 1 + MAX_PREPARING_WORKERS),
-                    new Job(applyResults, parseInput)::runTask);
-            return;
-        }
-        applyResults.run();
+    /** Executes step on the calling thread. */
+    public void runInline(Step step) {
+        step.beforePlans();
         runner.completeResults();
-        parseInput.run();
+        step.parseInput();
+        PlanInput input = step.getInput();
         for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
-            Plan plan = decodePlan(0, start, MAX_PLAN_OPERATIONS);
+            Plan plan = decodePlan(0, input, start, MAX_PLAN_OPERATIONS);
             idChecker.claimIds(plan);
             runner.runPlan(plan);
         }
+        step.afterPlans();
+    }
+
+    /** Executes steps in order, with the results of {@link #runInline}. Their inputs must be distinct objects. */
+    public void runOnWorkers(List<? extends Step> steps) {
+        workers.runAll(Math.min(workers.getWorkerCount(), 1 + MAX_PREPARING_WORKERS), new Job(steps)::runTask);
     }
 
     private Plan getPlan(int planNumber) {
@@ -83,19 +96,21 @@ public final class PlanPipeline {
         return plan;
     }
 
-    private Plan decodePlan(int planNumber, int firstIndex, int maxOperationCount) {
+    private Plan decodePlan(int planNumber, PlanInput input, int firstIndex, int maxOperationCount) {
         Plan plan = getPlan(planNumber);
-        plan.decode(firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
+        plan.decode(input, firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
         if (!input.inHistory) {
             plan.writeRecords(history);
         }
         return plan;
     }
 
-    /** The progress of one input. Plans are numbered from 0, and runCount <= preparedCount <= takenCount. */
+    /** The progress of one list of steps. Plans are numbered from 0, and runCount <= preparedCount <= takenCount. */
     private final class Job {
-        private final Runnable applyResults;
-        private final Runnable parseInput;
+        private final List<? extends Step> steps;
+        /** By plan number; complete once isParsed is set. */
+        private final List<PlanRange> ranges = new ArrayList<>();
+
         private final AtomicBoolean isParsingTaken = new AtomicBoolean();
         private final AtomicInteger takenCount = new AtomicInteger();
         private volatile boolean isParsed;
@@ -104,9 +119,8 @@ public final class PlanPipeline {
         private volatile boolean hasRunningStarted;
         private volatile boolean hasFailed;
 
-        Job(Runnable applyResults, Runnable parseInput) {
-            this.applyResults = applyResults;
-            this.parseInput = parseInput;
+        Job(List<? extends Step> steps) {
+            this.steps = steps;
         }
 
         void runTask(int task) {
@@ -124,24 +138,36 @@ public final class PlanPipeline {
 
         private void runPlans() {
             hasRunningStarted = true;
-            applyResults.run();
-            int planCount = countPlans();
-            if (hasFailed) {
-                return;
-            }
-            runner.completeResults();
-            for (int planNumber = 0; planNumber < planCount; planNumber++) {
-                if (takenCount.get() == planNumber && takenCount.compareAndSet(planNumber, planNumber + 1)) {
-                    preparePlan(planNumber);
-                }
-                if (!waitUntilPrepared(planNumber + 1)) {
+            int planNumber = 0;
+            for (Step step : steps) {
+                step.beforePlans();
+                int planCount = countPlans();
+                if (hasFailed) {
                     return;
                 }
-                Plan plan = getPlan(planNumber);
-                plan.prefetchDecoded();
-                runner.runPlan(plan);
-                runCount = planNumber + 1;
+                runner.completeResults();
+                for (; planNumber < planCount && ranges.get(planNumber).input.equals(step.getInput()); planNumber++) {
+                    if (!runPlan(planNumber)) {
+                        return;
+                    }
+                }
+                step.afterPlans();
             }
+        }
+
+        /** Returns false if another task has failed. */
+        private boolean runPlan(int planNumber) {
+            if (takenCount.get() == planNumber && takenCount.compareAndSet(planNumber, planNumber + 1)) {
+                preparePlan(planNumber);
+            }
+            if (!waitUntilPrepared(planNumber + 1)) {
+                return false;
+            }
+            Plan plan = getPlan(planNumber);
+            plan.prefetchDecoded();
+            runner.runPlan(plan);
+            runCount = planNumber + 1;
+            return true;
         }
 
         private void preparePlans() {
@@ -159,18 +185,24 @@ public final class PlanPipeline {
             }
         }
 
-        /** Parses the input unless another thread does, and returns the number of its plans. */
+        /** Parses the inputs unless another thread does, and returns the number of their plans. */
         private int countPlans() {
-            if (isParsingTaken.compareAndSet(false, true)) {
-                parseInput.run();
+            if (!isParsed && isParsingTaken.compareAndSet(false, true)) {
+                for (Step step : steps) {
+                    step.parseInput();
+                    for (int start = 0; start < step.getInput().count; start += parallelPlanOperations) {
+                        ranges.add(new PlanRange(step.getInput(), start));
+                    }
+                }
                 isParsed = true;
             }
-            return waitUntil(() -> isParsed) ? Math.ceilDiv(input.count, parallelPlanOperations) : 0;
+            return waitUntil(() -> isParsed) ? ranges.size() : 0;
         }
 
         /** Plans are decoded concurrently, but their ids are claimed in order. */
         private void preparePlan(int planNumber) {
-            Plan plan = decodePlan(planNumber, planNumber * parallelPlanOperations, parallelPlanOperations);
+            PlanRange range = ranges.get(planNumber);
+            Plan plan = decodePlan(planNumber, range.input, range.firstIndex, parallelPlanOperations);
             if (waitUntilPrepared(planNumber)) {
                 idChecker.claimIds(plan);
                 preparedCount = planNumber + 1;

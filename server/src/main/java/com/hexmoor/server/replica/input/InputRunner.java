@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
+import com.hexmoor.server.engine.SliceInput;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.history.History;
@@ -9,6 +10,7 @@ import com.hexmoor.server.storage.history.Version1History;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ public final class InputRunner {
     private static final long BLOCKED_INTERVAL_NANOS = 5_000_000;
     /** The input to execute before publishing and returning to the event loop. */
     private static final int TURN_BYTES = 256 << 10;
+
+    private static final int MAX_JOINED_SLICES = 16;
 
     /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
     private static final int MAX_STALLED_CHECKS = 125_000;
@@ -29,6 +33,9 @@ public final class InputRunner {
     private final HistoryPrefetcher prefetcher;
     private final long repairDelayNanos;
     private final int maxUndecidedCount;
+    /** Slices that are joined pass no check of the memory limits between them. */
+    private final long maxJoinedBytes;
+
     private final int maxUnsettledPerAccount;
     private final HeapBudget.Share memory;
     private boolean isReplayingOwnHistory = true;
@@ -61,6 +68,7 @@ public final class InputRunner {
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
         this.memory = memory;
+        maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
         memory.setAccountCount(engine.getAccountCount());
         inbox.setCursor(engine.getCursor());
         prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
@@ -127,7 +135,7 @@ public final class InputRunner {
     private boolean canExecuteOnWorker(Inbox.@Nullable Item item) {
         return switch (item) {
             case null -> false;
-            case Inbox.HistoryItem _ -> false;
+            case Inbox.HistoryItem records -> !engine.crossesBoundary(records.end());
             case Inbox.SliceItem slice -> !engine.crossesBoundary(slice.end());
             case Inbox.ResultsItem _, Inbox.BalancesItem _ -> true;
         };
@@ -174,7 +182,7 @@ public final class InputRunner {
     private int migrateHistory() {
         byte[] records = Objects.requireNonNull(migratedHistory)
                 .readRecords(engine.getCursor().position(), TURN_BYTES);
-        engine.executeRecords(records, 0, records.length, false, 0);
+        engine.executeRecords(records, 0, records.length, false, 0, true);
         if (records.length == 0) {
             migratedHistory = null;
         }
@@ -186,10 +194,7 @@ public final class InputRunner {
         Inbox.Item item = inbox.remove();
         switch (item) {
             case Inbox.SliceItem slice -> {
-                long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
-                ByteReader results = inbox.pollResults();
-                engine.executeSlice(slice.items(), slice.end(), results, repairNanos, mayUseWorkers);
-                return slice.getByteCount() + results.getRemaining();
+                return executeSlices(slice, nowNanos, mayUseWorkers);
             }
             case Inbox.HistoryItem records -> {
                 engine.executeRecords(
@@ -197,11 +202,46 @@ public final class InputRunner {
                         records.offset(),
                         records.getByteCount(),
                         isReplayingOwnHistory,
-                        isReplayingOwnHistory ? 0 : nowNanos);
+                        isReplayingOwnHistory ? 0 : nowNanos,
+                        mayUseWorkers);
             }
             case Inbox.ResultsItem results -> engine.applyResults(results.results());
             case Inbox.BalancesItem reads -> balances.read(reads.request());
         }
         return item.getByteCount();
+    }
+
+    /** Executes first with the slices that wait behind it, so that a backlog of small slices is worth the workers too. */
+    private int executeSlices(Inbox.SliceItem first, long nowNanos, boolean mayUseWorkers) {
+        long initialBytes = inbox.getPayloadBytes() + first.getByteCount();
+        var slices = new ArrayList<>(List.of(takeSliceInput(first, nowNanos)));
+        while (mayUseWorkers
+                && slices.size() < MAX_JOINED_SLICES
+                && inbox.peek() instanceof Inbox.SliceItem next
+                && !engine.crossesBoundary(next.end())
+                && initialBytes - inbox.getPayloadBytes() + next.getByteCount() <= maxJoinedBytes) {
+            inbox.remove();
+            slices.add(takeSliceInput(next, nowNanos));
+        }
+        engine.executeSlices(slices, mayUseWorkers);
+        return (int) (initialBytes - inbox.getPayloadBytes());
+    }
+
+    /** Takes the results and balance reads that follow slice from the inbox. */
+    private SliceInput takeSliceInput(Inbox.SliceItem slice, long nowNanos) {
+        ByteReader results = inbox.pollResults();
+        var actions = new ArrayList<Runnable>(0);
+        for (Inbox.Item item = inbox.peek(); ; item = inbox.peek()) {
+            if (item instanceof Inbox.ResultsItem more) {
+                actions.add(() -> engine.applyResults(more.results()));
+            } else if (item instanceof Inbox.BalancesItem reads) {
+                actions.add(() -> balances.read(reads.request()));
+            } else {
+                long repairNanos = slice.live() ? nowNanos + repairDelayNanos : 0;
+                return new SliceInput(
+                        slice.items(), slice.end(), results, repairNanos, () -> actions.forEach(Runnable::run));
+            }
+            inbox.remove();
+        }
     }
 }

@@ -1,0 +1,233 @@
+package com.hexmoor.server.engine;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.engine.plan.PlanInput;
+import com.hexmoor.server.engine.plan.PlanPipeline;
+import com.hexmoor.server.engine.plan.PlanRunner;
+import com.hexmoor.server.engine.plan.ResultApplier;
+import com.hexmoor.server.engine.plan.SliceParser;
+import com.hexmoor.server.engine.plan.WorkerSelector;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes slices and history records through the pipeline, splits them at boundaries, and advances the cursor. */
+final class InputExecutor {
+    final Boundaries boundaries = new Boundaries();
+
+    private final NodeRuntime runtime;
+    private final History history;
+    private final DependencyGraph graph;
+    private final ResultApplier applier;
+    private final PlanRunner runner;
+    private final PlanPipeline pipeline;
+    private final PlanInput input = new PlanInput();
+    /** One for each slice of a call; the first is input. */
+    private final List<PlanInput> sliceInputs = new ArrayList<>(List.of(input));
+
+    private final HistoryRecord record = new HistoryRecord();
+    private final WorkerSelector selector = new WorkerSelector();
+    private final boolean selectsWorkers;
+    private final int parallelThreshold;
+    private LogCursor cursor = LogCursor.START;
+    private long markedPosition;
+    private long lastOperationPosition;
+
+    InputExecutor(
+            NodeRuntime runtime,
+            History history,
+            DependencyGraph graph,
+            ResultApplier applier,
+            PlanRunner runner,
+            PlanPipeline pipeline) {
+        this.runtime = runtime;
+        this.history = history;
+        this.graph = graph;
+        this.applier = applier;
+        this.runner = runner;
+        this.pipeline = pipeline;
+        Settings settings = runtime.getCluster().settings();
+        parallelThreshold = LedgerEngine.getParallelThreshold(settings);
+        selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
+    }
+
+    LogCursor getCursor() {
+        return cursor;
+    }
+
+    long getLastOperationPosition() {
+        return lastOperationPosition;
+    }
+
+    void restoreCursor(LogCursor restored) {
+        cursor = restored;
+        markedPosition = cursor.position();
+        lastOperationPosition = cursor.position();
+        boundaries.skipThrough(cursor.position());
+    }
+
+    boolean crossesBoundary(LogCursor end) {
+        return end.position() + 1 >= boundaries.getLimitPosition();
+    }
+
+    void executeSlices(List<SliceInput> slices, boolean mayUseWorkers) {
+        var steps = new ArrayList<SliceStep>(slices.size());
+        long startPosition = cursor.position();
+        int byteCount = 0;
+        for (SliceInput slice : slices) {
+            if (steps.size() == sliceInputs.size()) {
+                sliceInputs.add(new PlanInput());
+            }
+            steps.add(new SliceStep(slice, startPosition, sliceInputs.get(steps.size())));
+            startPosition = slice.end().position();
+            byteCount += slice.items().getRemaining();
+        }
+        // A worker may take over the running of the steps, but boundary listeners need the node thread.
+        boolean isParallel = mayUseWorkers && !crossesBoundary(slices.getLast().end());
+        runSteps(steps, isParallel ? byteCount / LedgerEngine.TYPICAL_ITEM_BYTES : 0);
+    }
+
+    void executeRecords(
+            byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
+        input.reset(bytes, inHistory, repairNanos);
+        LogCursor end = cursor;
+        for (int start = offset, next; start < offset + length; start = next) {
+            next = record.parse(bytes, start);
+            if (record.position <= cursor.position()) {
+                continue;
+            }
+            if (record.isMark()) {
+                end = record.getCursor();
+            } else {
+                splitInputBefore(input, record.position);
+                long slot = inHistory ? -1 : history.reserve(record.position, record.timeMillis, record.payloadLength);
+                input.addOperation(
+                        record.position,
+                        record.timeMillis,
+                        slot,
+                        record.outcome,
+                        record.payloadOffset,
+                        record.payloadLength);
+            }
+        }
+        runSteps(List.of(new ParsedStep(input)), mayUseWorkers ? input.count : 0);
+        finishInput(input, end);
+    }
+
+    void applyResults(ByteReader results) {
+        applyResults(results, 0, Long.MAX_VALUE);
+    }
+
+    void markCursor() {
+        if (markedPosition < cursor.position()) {
+            history.appendMark(cursor);
+            markedPosition = cursor.position();
+        }
+    }
+
+    private void applyResults(ByteReader results, long afterPosition, long throughPosition) {
+        applier.addResults(results, afterPosition, throughPosition);
+        runner.completeResults();
+    }
+
+    /** Executes the input so far, and notifies the listeners, if a boundary lies before position. */
+    private void splitInputBefore(PlanInput parsed, long position) {
+        if (position >= boundaries.getLimitPosition()) {
+            pipeline.runInline(new ParsedStep(parsed));
+            boundaries.notifyThrough(position - 1);
+        }
+    }
+
+    /** parallelOperationCount estimates the steps' size, and is 0 if workers must not be used. */
+    private void runSteps(List<? extends PlanPipeline.Step> steps, int parallelOperationCount) {
+        boolean isLarge = parallelOperationCount >= parallelThreshold
+                && runtime.getWorkers().getWorkerCount() > 1;
+        long startNanos = isLarge ? runtime.getNanoTime() : 0;
+        if (isLarge && selector.prefersWorkers()) {
+            pipeline.runOnWorkers(steps);
+        } else {
+            steps.forEach(pipeline::runInline);
+        }
+        if (isLarge && selectsWorkers) {
+            selector.recordInput(parallelOperationCount, runtime.getNanoTime() - startNanos);
+        }
+    }
+
+    /** Moves the cursor to end; executed must be empty. */
+    private void finishInput(PlanInput executed, LogCursor end) {
+        splitInputBefore(executed, end.position() + 1);
+        cursor = end;
+        if (executed.inHistory) {
+            markedPosition = end.position();
+        } else if (lastOperationPosition > markedPosition) {
+            markCursor();
+        }
+        executed.releaseBytes();
+    }
+
+    /** Executes the operations that are in an input, and empties it. */
+    private class ParsedStep implements PlanPipeline.Step {
+        final PlanInput stepInput;
+
+        ParsedStep(PlanInput stepInput) {
+            this.stepInput = stepInput;
+        }
+
+        @Override
+        public PlanInput getInput() {
+            return stepInput;
+        }
+
+        @Override
+        public void afterPlans() {
+            if (stepInput.count > 0) {
+                lastOperationPosition = stepInput.positions[stepInput.count - 1];
+                stepInput.count = 0;
+            }
+        }
+    }
+
+    private final class SliceStep extends ParsedStep {
+        private final SliceInput slice;
+        private final long startPosition;
+        private final SliceParser parser;
+
+        SliceStep(SliceInput slice, long startPosition, PlanInput emptyInput) {
+            super(emptyInput.reset(slice.items().getArray(), false, slice.repairNanos()));
+            this.slice = slice;
+            this.startPosition = startPosition;
+            parser = new SliceParser(slice.items(), startPosition, emptyInput, history);
+        }
+
+        @Override
+        public void parseInput() {
+            parser.parseBefore(boundaries.getLimitPosition());
+        }
+
+        @Override
+        public void beforePlans() {
+            applier.addResults(slice.results(), 0, startPosition);
+            graph.resolveDecidedChecks();
+        }
+
+        @Override
+        public void afterPlans() {
+            super.afterPlans();
+            while (parser.hasRemaining()) {
+                splitInputBefore(stepInput, parser.getNextPosition());
+                parseInput();
+                pipeline.runInline(new ParsedStep(stepInput));
+            }
+            finishInput(stepInput, slice.end());
+            if (applier.hasSkippedLaterResults()) {
+                applyResults(slice.results(), startPosition, Long.MAX_VALUE);
+            }
+            slice.onExecuted().run();
+        }
+    }
+}
