@@ -19,6 +19,11 @@ public final class LedgerPlacement {
         return sumLoads(hosted) / sumLoads(listLedgers(ledgerCount));
     }
 
+    /** Returns the expected load of ledger as a fraction of that of the busiest in hosted. */
+    public static double estimateRelativeLoad(int ledger, List<Integer> hosted) {
+        return estimateLoad(ledger) / estimateLoad(hosted.stream().reduce(ledger, Math::min));
+    }
+
     /**
      * Returns the ledgers of each node. Every node gets one before any gets two, the largest node first; each further
      * ledger goes where the load per core stays lowest.

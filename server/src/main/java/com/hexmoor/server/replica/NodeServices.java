@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  *
  * @param transferLinks for catch-up and snapshots, so that their large replies delay no outcome
  * @param fileQueue for work on the files of a generation that no open replica uses
+ * @param backupQueue one for all ledgers, because they reach a common position together
  * @param loadQueues for loading checkpoints side by side
  */
 record NodeServices(
@@ -25,6 +26,7 @@ record NodeServices(
         QueryQueues queryQueues,
         HistoryVolume historyVolume,
         BackgroundQueue fileQueue,
+        BackgroundQueue backupQueue,
         List<BackgroundQueue> loadQueues) {
     static NodeServices create(NodeRuntime runtime) {
         return new NodeServices(
@@ -35,6 +37,7 @@ record NodeServices(
                 new QueryQueues(runtime),
                 new HistoryVolume(runtime),
                 runtime.createBackgroundQueue("generations"),
+                runtime.createBackgroundQueue("backup"),
                 Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))
                         .limit(runtime.getWorkers().getWorkerCount())
                         .toList());

@@ -136,6 +136,7 @@ final class Replica implements ReplicaView {
                 : new BackupUploader(
                         runtime,
                         archive,
+                        services.backupQueue(),
                         ledger,
                         engine,
                         directory.getDirectory(ReplicaPart.UPLOADS),

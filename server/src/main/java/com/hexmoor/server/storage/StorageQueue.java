@@ -23,6 +23,12 @@ public final class StorageQueue {
         this.name = name;
     }
 
+    /** Runs the tasks on sharedQueue, in turn with those of its other users. */
+    public StorageQueue(NodeRuntime runtime, BackgroundQueue sharedQueue) {
+        this(runtime, "");
+        queue = sharedQueue;
+    }
+
     public void execute(Runnable task) {
         execute(task, () -> {});
     }

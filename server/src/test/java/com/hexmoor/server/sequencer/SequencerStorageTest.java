@@ -116,6 +116,18 @@ class SequencerStorageTest {
         group.checkSlices(0, USD, LogCursor.START);
     }
 
+    @Test
+    void isNotReadyUntilItsDamagedSegmentIsRepaired() {
+        group.commitChunks(USD, 50);
+        group.checkAcknowledgements();
+        group.getMachine(0).getDisk().flipBit(group.listSegments(0).getFirst(), 700, 3);
+
+        group.fetchSlice(0, USD, LogCursor.START);
+        group.waitUntil("the sequencer is ready", () -> group.isReady(0));
+
+        assertThat(group.getStatus(0).problems()).isEmpty();
+    }
+
     /** The restarted followers have the damaged entry, but do not know that it is committed and so supply no copy. */
     @Test
     void continuesWhenLeaderCannotReadTheLastCommittedEntry() {

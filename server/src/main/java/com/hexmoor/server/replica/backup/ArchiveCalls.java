@@ -2,7 +2,6 @@ package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.StorageQueue;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -16,8 +15,8 @@ final class ArchiveCalls {
 
     private volatile @Nullable String lastFailure;
 
-    ArchiveCalls(NodeRuntime runtime, String name) {
-        queue = new StorageQueue(runtime, name);
+    ArchiveCalls(StorageQueue queue) {
+        this.queue = queue;
     }
 
     /** Returns the message of the latest call if it failed, and otherwise null. */

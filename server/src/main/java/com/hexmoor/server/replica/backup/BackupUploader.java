@@ -4,6 +4,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountTable;
@@ -11,6 +12,7 @@ import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.SnapshotFile;
+import com.hexmoor.server.storage.StorageQueue;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class BackupUploader {
     public BackupUploader(
             NodeRuntime runtime,
             Archive archive,
+            BackgroundQueue uploadQueue,
             int ledger,
             LedgerEngine engine,
             String directory,
@@ -66,7 +69,7 @@ public final class BackupUploader {
         checkpoints = new CommonCheckpoints(archive, ledgerCode);
         intervalPositions =
                 CommonCheckpoints.getIntervalPositions(runtime.getCluster().settings());
-        calls = new ArchiveCalls(runtime, "backup");
+        calls = new ArchiveCalls(new StorageQueue(runtime, uploadQueue));
         engine.addBoundaryListener(intervalPositions, this::onCommonPosition);
     }
 

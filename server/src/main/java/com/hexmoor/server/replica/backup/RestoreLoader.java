@@ -11,6 +11,7 @@ import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.StorageQueue;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.Objects;
@@ -46,7 +47,7 @@ public final class RestoreLoader {
         this.catchUp = catchUp;
         image = new RestoreImage(archive, runtime.getCluster().ledgers().get(ledger));
         this.restoredPosition = restoredPosition;
-        calls = new ArchiveCalls(runtime, "restore");
+        calls = new ArchiveCalls(new StorageQueue(runtime, "restore"));
     }
 
     /** Returns why the replica cannot reach the restored position, or null. */

@@ -26,14 +26,13 @@ public final class Inbox {
     private static final int ITEM_OVERHEAD_BYTES = 256;
 
     private static final int MAX_SHARED_ITEMS = 8;
-    /** A reply is executed in pieces of about this size, so that it does not hold up the node's other replicas. */
-    private static final int HISTORY_ITEM_BYTES = 256 << 10;
 
     /** The oldest items, which {@link #takeEarlyResults} has passed. They precede newerItems. */
     private final ArrayDeque<Item> scannedItems = new ArrayDeque<>();
 
     private final ArrayDeque<Item> newerItems = new ArrayDeque<>();
     private LogCursor cursor = LogCursor.START;
+    private int historyItemBytes = Integer.MAX_VALUE;
     private long byteCount;
 
     /** Returns the end of the received input. */
@@ -44,6 +43,11 @@ public final class Inbox {
     /** Sets where the input starts, before any is added. */
     void setCursor(LogCursor start) {
         cursor = start;
+    }
+
+    /** Makes later records execute in pieces of about itemBytes, so that they do not hold up the node's other replicas. */
+    void setHistoryItemBytes(int itemBytes) {
+        historyItemBytes = itemBytes;
     }
 
     public long getByteCount() {
@@ -81,7 +85,7 @@ public final class Inbox {
         cursor = end;
         while (records.hasRemaining()) {
             int byteCount = HistoryRecord.measureThroughMark(
-                    records.getArray(), records.getOffset(), Math.min(HISTORY_ITEM_BYTES, records.getRemaining()));
+                    records.getArray(), records.getOffset(), Math.min(historyItemBytes, records.getRemaining()));
             int offset = records.skip(byteCount);
             LogCursor itemEnd = findEndCursor(new ByteReader().wrap(records.getArray(), offset, byteCount));
             add(new HistoryItem(records.getArray(), offset, itemEnd, byteCount));

@@ -1,6 +1,7 @@
 package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.SliceInput;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -22,6 +23,10 @@ public final class InputRunner {
 
     private static final int MAX_JOINED_SLICES = 16;
 
+    // The history that a node's busiest ledger, and the least that any ledger, executes in a turn.
+    private static final int MAX_HISTORY_TURN_BYTES = 512 << 10;
+    private static final int MIN_HISTORY_TURN_BYTES = 8 << 10;
+
     /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
     private static final int MAX_STALLED_CHECKS = 125_000;
 
@@ -31,6 +36,9 @@ public final class InputRunner {
     private final IdIndex idIndex;
     private final BalanceReader balances;
     private final HistoryPrefetcher prefetcher;
+    /** What a byte of history counts in a turn. It is larger for quieter ledgers, so that all advance at one rate. */
+    private final double historyByteCost;
+
     private final long repairDelayNanos;
     private final int maxUndecidedCount;
     /** Slices that are joined pass no check of the memory limits between them. */
@@ -70,6 +78,13 @@ public final class InputRunner {
         this.memory = memory;
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
         memory.setAccountCount(engine.getAccountCount());
+        double historyTurnBytes = Math.max(
+                MIN_HISTORY_TURN_BYTES,
+                MAX_HISTORY_TURN_BYTES
+                        * LedgerPlacement.estimateRelativeLoad(
+                                ledger, runtime.getSelf().ledgers()));
+        historyByteCost = TURN_BYTES / historyTurnBytes;
+        inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
         inbox.setCursor(engine.getCursor());
         prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
@@ -118,7 +133,9 @@ public final class InputRunner {
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */
     long getReadyBytes() {
-        return Math.min(inbox.getPayloadBytes(), TURN_BYTES);
+        return Math.min(
+                inbox.getPayloadBytes(),
+                inbox.peek() instanceof Inbox.HistoryItem ? (long) (TURN_BYTES / historyByteCost) : TURN_BYTES);
     }
 
     /** Does the part of this turn's execution that needs no node thread. {@link #doWork} must follow. */
@@ -208,7 +225,9 @@ public final class InputRunner {
             case Inbox.ResultsItem results -> engine.applyResults(results.results());
             case Inbox.BalancesItem reads -> balances.read(reads.request());
         }
-        return item.getByteCount();
+        return item instanceof Inbox.HistoryItem
+                ? (int) Math.min(TURN_BYTES, item.getByteCount() * historyByteCost)
+                : item.getByteCount();
     }
 
     /** Executes first with the slices that wait behind it, so that a backlog of small slices is worth the workers too. */

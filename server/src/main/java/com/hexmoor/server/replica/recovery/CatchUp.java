@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.input.Inbox;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUp {
     private static final long REPLY_TIMEOUT_NANOS = 1_000_000_000;
     private static final long IDLE_INTERVAL_NANOS = 50_000_000;
+
+    private static final double MIN_RELATIVE_WINDOW = 1 / 32.0;
 
     private record Request(Link link, boolean isToSibling, long deadlineNanos) {}
 
@@ -57,9 +60,14 @@ public final class CatchUp {
         this.ledger = ledger;
         this.inbox = inbox;
         this.peers = peers;
-        windowBytes = (int) Math.min(
-                runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20),
-                Math.max(4096, memoryBytes / 32));
+        // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
+        // by far.
+        double relativeLoad = Math.max(
+                MIN_RELATIVE_WINDOW,
+                LedgerPlacement.estimateRelativeLoad(ledger, runtime.getSelf().ledgers()));
+        int maxWindowBytes = runtime.getCluster().settings().getInt("history_fetch_bytes", 8 << 20);
+        windowBytes = (int)
+                Math.min(maxWindowBytes, Math.max(4096, Math.min(memoryBytes / 32.0, maxWindowBytes * relativeLoad)));
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
         // A sequencer serves one slice at a time, and every replica may need the log at once.
         sequencerIndex = runtime.getSelf().zone() % sequencers.size();

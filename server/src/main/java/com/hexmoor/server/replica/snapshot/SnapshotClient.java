@@ -35,7 +35,7 @@ public final class SnapshotClient {
 
     private static final long EXCLUSION_NANOS = 10_000_000_000L;
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
-    private static final int EXECUTION_COST = 3;
+    private static final int EXECUTION_COST = 2;
 
     private final NodeRuntime runtime;
     private final int ledger;

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,8 @@ public final class SnapshotDownload {
     /** Keeps the dirty pages from delaying another process's fsync on the same disk. */
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
-    private static final int REQUESTS_PER_SOURCE = 4;
+    /** A source serves requests in turn, so with requests of one size a larger window gets a larger share. */
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
 
     private static final class SourceState {
         final Source source;
@@ -54,6 +56,10 @@ public final class SnapshotDownload {
     private final Generation generation;
     private final SnapshotManifest manifest;
     private final StorageQueue queue;
+    /** Separate, so that an fsync or a verification does not stop the writes that open the window. */
+    private final StorageQueue syncQueue;
+
+    private final int windowBytes;
     private final int requestBytes;
     /** The primary is first. */
     private final List<SourceState> sources = new ArrayList<>();
@@ -70,7 +76,9 @@ public final class SnapshotDownload {
         this.generation = generation;
         this.manifest = manifest;
         queue = new StorageQueue(runtime, "snapshot-write");
-        requestBytes = Math.ceilDiv(windowBytes, REQUESTS_PER_SOURCE);
+        syncQueue = new StorageQueue(runtime, "snapshot-sync");
+        this.windowBytes = windowBytes;
+        requestBytes = Math.min(MAX_REQUEST_BYTES, Math.ceilDiv(windowBytes, 4));
         unassignedFiles = new ArrayList<>(manifest.files());
         unassignedFiles.sort(Comparator.comparing(FileEntry::isCanonical));
         addSource(primary);
@@ -122,18 +130,19 @@ public final class SnapshotDownload {
     /** No file is created after this returns. */
     void close() {
         queue.close();
+        syncQueue.close();
         sources.forEach(this::closeCopies);
     }
 
     private void requestRanges(SourceState state, long nowNanos) {
-        while (state.pendingBytes <= (REQUESTS_PER_SOURCE - 1L) * requestBytes) {
+        while (state.pendingBytes <= windowBytes - requestBytes) {
             FileCopy copy = state.requesting == null ? assignFile(state) : state.requesting;
             if (copy == null) {
                 return;
             }
             int byteCount = (int) Math.min(requestBytes, copy.entry.byteCount() - copy.requestedBytes);
             if (byteCount == 0) {
-                onWritten(state, copy, 0);
+                queue.execute(() -> {}, () -> onWritten(state, copy, 0));
                 continue;
             }
             state.lastProgressNanos = state.pendingBytes == 0 ? nowNanos : state.lastProgressNanos;
@@ -163,7 +172,9 @@ public final class SnapshotDownload {
         writtenBytes += byteCount;
         copy.completedBytes += byteCount;
         if (copy.completedBytes == copy.entry.byteCount() && sources.contains(state)) {
-            queue.execute(copy::finishFile, () -> onFinished(state, copy));
+            syncQueue.execute(copy::finishFile, () -> onFinished(state, copy));
+        } else if (copy.completedBytes % SYNC_INTERVAL_BYTES < byteCount) {
+            syncQueue.execute(copy::syncFile);
         }
     }
 
@@ -191,14 +202,17 @@ public final class SnapshotDownload {
     }
 
     private void closeCopies(SourceState state) {
-        state.copies.values().forEach(copy -> queue.releaseAfterTasks(copy::closeFile));
+        state.copies.values().forEach(copy -> {
+            queue.releaseAfterTasks(copy::releaseFile);
+            syncQueue.releaseAfterTasks(copy::releaseFile);
+        });
     }
 
     private boolean isPrimary(SourceState state) {
         return state.equals(sources.getFirst());
     }
 
-    /** Its methods run on the queue. */
+    /** Its methods run on the two queues. */
     private final class FileCopy {
         final FileEntry entry;
         long requestedBytes;
@@ -208,8 +222,8 @@ public final class SnapshotDownload {
         CorruptDataException damage;
 
         private final String path;
-        private @Nullable DiskFile file;
-        private long unsyncedBytes;
+        private final AtomicInteger queueCount = new AtomicInteger(2);
+        private volatile @Nullable DiskFile file;
 
         FileCopy(FileEntry entry) {
             this.entry = entry;
@@ -224,11 +238,19 @@ public final class SnapshotDownload {
         void writeRange(long fileOffset, ByteReader bytes) {
             if (file != null) {
                 file.write(fileOffset, bytes.getArray(), bytes.getOffset(), bytes.getRemaining());
-                unsyncedBytes += bytes.getRemaining();
-                if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-                    file.sync();
-                    unsyncedBytes = 0;
-                }
+            }
+        }
+
+        void syncFile() {
+            if (file != null) {
+                file.sync();
+            }
+        }
+
+        /** Closes the file once both queues are done with it. */
+        void releaseFile() {
+            if (queueCount.decrementAndGet() == 0) {
+                closeFile();
             }
         }
 
@@ -244,7 +266,7 @@ public final class SnapshotDownload {
             }
         }
 
-        void closeFile() {
+        private void closeFile() {
             if (file != null) {
                 file.close();
                 file = null;

@@ -100,6 +100,21 @@ class CatchUpTest {
         assertThat(reachedPositions).containsExactly(LOG_POSITION);
     }
 
+    @Test
+    void ignoresAReplyToTheReplicaThatItReplaced() {
+        cluster.getMachine(replicas.getFirst().index()).start(runtime -> {
+            var links = new PeerLinks(runtime);
+            var reply = new ByteWriter().writeByte(Slice.STATUS_OK);
+            new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
+            new CatchUp(runtime, 0, inbox, links, 1 << 20)
+                    .onSlice(links.getLink(0), new ByteReader(reply.toByteArray()), runtime.getNanoTime());
+            return new ScriptedNode((_, _) -> {});
+        });
+        cluster.getScheduler().runFor(MILLISECOND);
+
+        assertThat(inbox.isEmpty()).isTrue();
+    }
+
     private void startSibling(int index, long position, boolean servesHistory) {
         cluster.getMachine(siblings.get(index).index()).start(runtime -> {
             var history = new History(runtime, "history", 0);
