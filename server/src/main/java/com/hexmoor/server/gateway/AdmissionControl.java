@@ -1,6 +1,7 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -143,10 +144,11 @@ final class AdmissionControl {
         openings.onChunkAppended(runtime.getNanoTime());
     }
 
-    /** Counts operationCount operations of submission as answered with their outcomes. */
-    void completeOperations(Submission submission, int operationCount) {
-        changeOperationsInFlight(submission.connection(), -operationCount);
-        window.completeOperations(submission.charge(), operationCount);
+    /** Counts an operation of submission as answered with outcome. */
+    void completeOperation(Submission submission, int outcome) {
+        changeOperationsInFlight(submission.connection(), -1);
+        window.completeOperation(
+                submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
     }
 
     /** Counts an operation of submission as answered without an outcome. */

@@ -15,6 +15,12 @@ final class AdmissionWindow {
     /** Bounds the latency from queues that no ledger reports, such as the sequencer's, in target delays. */
     private static final int MAX_UNREPORTED_DELAYS = 2;
 
+    /** The extra cost of a repeated id, for which each replica reads the original from its history. */
+    private static final int REPEAT_COST = 24;
+
+    /** The share of repeats is a moving average over 2 to the power of this many outcomes. */
+    private static final int REPEAT_HISTORY_BITS = 10;
+
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 
     /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
@@ -110,17 +116,21 @@ final class AdmissionWindow {
         return charge;
     }
 
-    void addOperation(Charge charge, int cost) {
+    /** Only its outcome shows that an operation is a repeat, so the principal's recent share of repeats is charged. */
+    void addOperation(Charge charge, int baseCost) {
+        int cost = baseCost + ((REPEAT_COST * charge.principal.repeatScore) >> (2 * REPEAT_HISTORY_BITS));
         charge.operationCount++;
         admittedCost += cost;
         changeCost(charge, cost);
     }
 
     /** Only an outcome frees the window: an operation that timed out or lost its connection is still executed. */
-    void completeOperations(Charge charge, int operationCount) {
+    void completeOperation(Charge charge, boolean isRepeat) {
+        PrincipalUsage principal = charge.principal;
+        principal.repeatScore +=
+                (isRepeat ? 1 << REPEAT_HISTORY_BITS : 0) - (principal.repeatScore >> REPEAT_HISTORY_BITS);
         if (charge.operationCount > 0) {
-            int cost = (int) ((double) charge.cost * operationCount / charge.operationCount);
-            charge.operationCount -= operationCount;
+            int cost = charge.cost / charge.operationCount--;
             completedCost += cost;
             changeCost(charge, -cost);
         }

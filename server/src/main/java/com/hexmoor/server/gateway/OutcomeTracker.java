@@ -154,7 +154,7 @@ final class OutcomeTracker {
             TrackedChunk chunk, int index, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
         long position = chunk.getPosition(index);
         Submission submission = chunk.removeEntry(index);
-        admission.completeOperations(submission, 1);
+        admission.completeOperation(submission, outcome);
         latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
         outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
         boolean isDuplicate = Outcome.isDuplicate(outcome);

@@ -15,6 +15,9 @@ final class PrincipalUsage {
     long costInFlight;
     AdmissionWindow.@Nullable Charge newestCharge;
 
+    /** The share of repeats among the recent outcomes, in fixed point. */
+    int repeatScore;
+
     // Maintained by LargeReads.
     final LinkedHashSet<LargeReads.Turn> waitingReads = new LinkedHashSet<>();
     int runningReadAccountCount;

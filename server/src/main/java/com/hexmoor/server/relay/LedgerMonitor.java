@@ -150,8 +150,11 @@ final class LedgerMonitor {
         ReplicaReport fullest = null;
         for (ReplicaPeer replica : live) {
             ReplicaReport report = Objects.requireNonNull(replica.report);
-            backlogMillis = Math.min(
-                    backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
+            // A standby hosts fewer ledgers, so its short backlog would hide that of the replicas that answer.
+            if (isVoter(replica)) {
+                backlogMillis = Math.min(
+                        backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
+            }
             if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
                 fullest = report;
             }

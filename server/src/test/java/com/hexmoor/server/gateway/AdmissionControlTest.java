@@ -7,6 +7,7 @@ import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
@@ -174,6 +175,19 @@ class AdmissionControlTest {
                 .filter(result -> result.code() == null)
                 .count();
         assertThat((double) findResults(null).size() / wideCount).isBetween(4.0, 6.0);
+    }
+
+    @Test
+    void repeatedIdsRaiseTheCostOfTheirPrincipalsOperations() {
+        fixture.relays.forEach(relay -> relay.outcome = Outcome.markDuplicate(Outcome.COMMITTED));
+        sendLoad(1, 3000);
+        client.waitForAllResults();
+        fixture.relays.forEach(relay -> relay.nanosPerOperation = Scheduler.SECOND);
+        sendLoad(1, 1);
+        fixture.runForMillis(20);
+
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_cost_in_flight"))
+                .isGreaterThan(20);
     }
 
     @Test

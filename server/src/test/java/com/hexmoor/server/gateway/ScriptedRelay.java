@@ -58,6 +58,7 @@ final class ScriptedRelay implements Node {
     /** If it is the slower one, the second replica determines the lag. */
     long secondReplicaNanosPerOperation;
 
+    int outcome = Outcome.COMMITTED;
     int maxLagMillis;
     long nanosPerOperation;
     long chunkCount;
@@ -125,7 +126,7 @@ final class ScriptedRelay implements Node {
             QueuedChunk chunk = queue.removeFirst();
             var results = new ResultStream();
             for (int offset = 0; offset < chunk.operationCount; offset++) {
-                results.addOutcome(chunk.firstPosition + offset, Outcome.COMMITTED, 0, 0);
+                results.addOutcome(chunk.firstPosition + offset, outcome, 0, 0);
             }
             sendResults(gateways.get(chunk.session), results);
         }
