@@ -1,0 +1,132 @@
+package com.hexmoor.testing.benchmark;
+
+import com.hexmoor.cli.bench.Population;
+import com.hexmoor.cli.bench.TransferGenerator;
+import com.hexmoor.cli.bench.Workload;
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.client.ClientOptions;
+import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.client.OperationBatch;
+import com.hexmoor.client.ResultListener;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.TransferId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Compares a cluster's closed-loop rate of retries with that of new transfers, and checks that every retry returns the first
+ * result. Arguments: client.toml, the account count with which bench has opened the clearing workload, the millions of new
+ * transfers, and "random" or "ordered".
+ */
+public final class RetryBenchmark implements ResultListener {
+    private static final int CONNECTION_COUNT = 3;
+    private static final int WINDOW = 40_000;
+    private static final int BATCH_SIZE = 1000;
+    private static final int COPIES_PER_UNDECIDED = 20;
+    private static final int RECENT_COUNT = 50_000;
+    private static final int IDS_PER_MILLISECOND = 1000;
+
+    private final List<HexmoorClient> clients;
+    private final TransferGenerator generator;
+    private final boolean isOrdered;
+    private final long startMillis = System.currentTimeMillis();
+    private final Semaphore window = new Semaphore(WINDOW);
+    /** Each transfer's position and outcome. */
+    private final AtomicLongArray firstResults;
+
+    private final LongAdder failedCount = new LongAdder();
+    private final LongAdder wrongCount = new LongAdder();
+
+    private RetryBenchmark(List<HexmoorClient> clients, long accountCount, int transferCount, boolean isOrdered) {
+        this.clients = clients;
+        this.isOrdered = isOrdered;
+        int ledgerCount = clients.getFirst().getLedgers().getCodes().size();
+        generator = new TransferGenerator(
+                new Population(Workload.CLEARING, ledgerCount, accountCount), 1, new SplittableRandom().nextLong());
+        firstResults = new AtomicLongArray(transferCount);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        if (arguments.length != 4 || !arguments[3].matches("random|ordered")) {
+            throw new IllegalArgumentException("usage: CLIENT_TOML ACCOUNT_COUNT MILLIONS random|ordered");
+        }
+        ClientConfig config = ClientConfig.load(Path.of(arguments[0]));
+        List<HexmoorClient> clients = IntStream.range(0, CONNECTION_COUNT)
+                .mapToObj(index -> HexmoorClient.connect(config, ClientOptions.DEFAULTS.withPreferredGateway(index)))
+                .toList();
+        int count = Integer.parseInt(arguments[2]) * 1_000_000;
+        try {
+            new RetryBenchmark(clients, Long.parseLong(arguments[1]), 3 * count, arguments[3].equals("ordered"))
+                    .runPhases(count);
+        } finally {
+            clients.forEach(HexmoorClient::close);
+        }
+    }
+
+    @Override
+    public void onOutcome(long tag, int outcome, long position, long timeMillis) {
+        long result = position << 16 | Outcome.markDuplicate(outcome);
+        long firstResult = firstResults.compareAndExchange((int) tag, 0, result);
+        if (firstResult != 0 && firstResult != result) {
+            wrongCount.increment();
+        }
+        window.release();
+    }
+
+    @Override
+    public void onFailure(long tag, ResultCode code, String message) {
+        failedCount.increment();
+        window.release();
+    }
+
+    private void runPhases(int count) {
+        var random = new SplittableRandom(1);
+        runPhase("warm-up", count, index -> index);
+        runPhase("new", count, index -> count + index);
+        runPhase("recent original", count, index -> 2 * count - RECENT_COUNT + index % RECENT_COUNT);
+        runPhase("original in the same batch", count, index -> 2 * count + index / COPIES_PER_UNDECIDED);
+        runPhase("old originals in order", count, index -> index);
+        runPhase("old originals at random", count / 8, _ -> random.nextInt(count));
+    }
+
+    private void runPhase(String name, int count, IntUnaryOperator getNumber) {
+        var batch = new OperationBatch();
+        var transfer = new Operation();
+        long startNanos = System.nanoTime();
+        for (int start = 0; start < count; start += BATCH_SIZE) {
+            for (int index = start; index < start + BATCH_SIZE; index++) {
+                int number = getNumber.applyAsInt(index);
+                fillTransfer(number, transfer);
+                batch.add(transfer, number);
+            }
+            window.acquireUninterruptibly(BATCH_SIZE);
+            clients.get(start / BATCH_SIZE % CONNECTION_COUNT).submitBatch(batch, this);
+            batch.clear();
+        }
+        window.acquireUninterruptibly(WINDOW);
+        window.release(WINDOW);
+        long failed = failedCount.sumThenReset();
+        System.out.printf("%-28s %,9.0f/s, %,d failed%n", name, (count - failed) * 1e9 / (System.nanoTime() - startNanos), failed);
+        if (wrongCount.sum() > 0) {
+            throw new IllegalStateException(wrongCount.sum() + " retries did not return the first result");
+        }
+    }
+
+    private void fillTransfer(int number, Operation transfer) {
+        generator.fillTransfer(number, transfer);
+        if (isOrdered) {
+            TransferId id = TransferId.ofTime(startMillis + number / IDS_PER_MILLISECOND, transfer.idHigh, transfer.idLow);
+            transfer.idHigh = id.high();
+            transfer.idLow = id.low();
+        }
+    }
+}
