@@ -47,13 +47,18 @@ final class ClaimTable {
     Claim claimId(HashedId id, int ledger, long content, long position) {
         RecordTable shard = getShard(id);
         int record = shard.findOrInsertRecord(id.hashKey(ledger));
-        long packed = shard.getField(record, POSITION_AND_OUTCOME);
-        if (packed != 0) {
-            return new Claim(shard.getField(record, CONTENT), packed >>> OUTCOME_BITS, (char) packed);
+        if (shard.getField(record, POSITION_AND_OUTCOME) != 0) {
+            return readClaim(shard, record);
         }
         shard.setField(record, CONTENT, content);
         shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | Outcome.COMMITTED);
         return null;
+    }
+
+    @Nullable
+    Claim findClaim(HashedId id, int ledger) {
+        int record = getShard(id).findRecord(id.hashKey(ledger));
+        return record == RecordTable.NOT_FOUND ? null : readClaim(getShard(id), record);
     }
 
     /** Replaces the outcome of the claim that was added at position. */
@@ -64,6 +69,11 @@ final class ClaimTable {
 
     void prefetchClaim(HashedId id, int ledger, Prefetcher prefetcher) {
         getShard(id).prefetchRecord(id.hashKey(ledger), 3, prefetcher);
+    }
+
+    private static Claim readClaim(RecordTable shard, int record) {
+        long packed = shard.getField(record, POSITION_AND_OUTCOME);
+        return new Claim(shard.getField(record, CONTENT), packed >>> OUTCOME_BITS, (char) packed);
     }
 
     private RecordTable getShard(HashedId id) {

@@ -19,6 +19,7 @@ public final class OrderVerifier {
     private final Mismatches mismatches;
     private final Consumer<LogRecord> onRecord;
     private final LogRecord[] group = new LogRecord[PREFETCH_GROUP_SIZE];
+    private @Nullable IdWindow idWindow;
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
 
@@ -50,7 +51,7 @@ public final class OrderVerifier {
             }
             for (int index = 0; index < count; index++) {
                 checkSequence(group[index]);
-                if (executor != null) {
+                if (executor != null && (idWindow == null || !idWindow.handleRecord(group[index]))) {
                     replayRecord(executor, group[index]);
                 }
                 onRecord.accept(group[index]);
@@ -61,6 +62,10 @@ public final class OrderVerifier {
             throw new IllegalStateException("the published order ends at position " + lastPosition
                     + ", but the sequencer has committed position " + position);
         }
+    }
+
+    void setIdWindow(IdWindow window) {
+        idWindow = window;
     }
 
     private int readGroup(LogReader log) {

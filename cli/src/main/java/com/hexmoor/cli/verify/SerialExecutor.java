@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reference semantics: applies operations one at a time. It shares no execution code with the engine, so that a
@@ -20,9 +21,10 @@ public final class SerialExecutor {
     public static final long NO_POSITION = 0;
 
     private final List<SerialLedger> ledgers = new ArrayList<>();
-    private final ClaimTable claims = new ClaimTable();
     private final Prefetcher prefetcher = new Prefetcher();
     private final NavigableMap<Long, Long> timeByFirstPosition = new TreeMap<>();
+    private ClaimTable claims = new ClaimTable();
+    private @Nullable ClaimTable olderClaims;
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
     private long originalPosition;
@@ -68,6 +70,38 @@ public final class SerialExecutor {
         prefetcher.loadAll();
     }
 
+    /** Advances to position without an effect. */
+    void skipOperation(long position, long timeMillis) {
+        advanceTo(position, timeMillis);
+    }
+
+    /** Drops the times, and the claims that precede the previous call. */
+    void evictOlderClaims() {
+        olderClaims = claims;
+        claims = new ClaimTable();
+        timeByFirstPosition.headMap(timeByFirstPosition.lastKey()).clear();
+    }
+
+    /** Returns the outcome that the existing claims give an operation with an id, or UNDECIDED. It claims nothing. */
+    int findRepeatOutcome(Operation operation, long principal) {
+        operation.collectParticipants();
+        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
+        int outcome = Outcome.UNDECIDED;
+        for (int index = 0; index < operation.participantCount; index++) {
+            Claim claim = findClaim(id, operation.participants[index]);
+            if (claim != null && claim.content() != Fingerprints.hashContent(operation)) {
+                return Outcome.ID_CONFLICT;
+            }
+            outcome = claim == null ? outcome : Outcome.markDuplicate(claim.outcome());
+        }
+        return outcome;
+    }
+
+    private @Nullable Claim findClaim(HashedId id, int ledger) {
+        Claim claim = claims.findClaim(id, ledger);
+        return claim != null || olderClaims == null ? claim : olderClaims.findClaim(id, ledger);
+    }
+
     private void prefetchOperation(Operation operation, long principal) {
         if (operation.type != Operation.TRANSFER) {
             getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
@@ -77,6 +111,9 @@ public final class SerialExecutor {
         HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
         for (int index = 0; index < operation.participantCount; index++) {
             claims.prefetchClaim(id, operation.participants[index], prefetcher);
+            if (olderClaims != null) {
+                olderClaims.prefetchClaim(id, operation.participants[index], prefetcher);
+            }
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg], prefetcher);
@@ -97,10 +134,12 @@ public final class SerialExecutor {
 
     private int openAccount(Operation open) {
         long content = Fingerprints.hashContent(open);
-        Claim claim = claims.claimId(HashedId.hashAccount(open.account), open.ledger, content, lastPosition);
-        if (claim != null) {
-            return claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
+        HashedId id = HashedId.hashAccount(open.account);
+        if (getLedger(open.ledger).findAccount(open.account) != null) {
+            Claim claim = findClaim(id, open.ledger);
+            return claim != null && claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
         }
+        claims.claimId(id, open.ledger, content, lastPosition);
         getLedger(open.ledger).openAccount(open.account, open.openingBalance, open.overdraftLimit, open.state);
         return Outcome.COMMITTED;
     }
@@ -129,7 +168,10 @@ public final class SerialExecutor {
         Claim original = null;
         boolean hasConflict = false;
         for (int index = 0; index < operation.participantCount; index++) {
-            Claim claim = claims.claimId(id, operation.participants[index], content, lastPosition);
+            Claim claim = olderClaims == null ? null : olderClaims.findClaim(id, operation.participants[index]);
+            if (claim == null) {
+                claim = claims.claimId(id, operation.participants[index], content, lastPosition);
+            }
             if (claim != null) {
                 original = claim;
                 hasConflict |= claim.content() != content;

@@ -42,9 +42,13 @@ public final class SerialLedger {
         return total[0];
     }
 
+    /** Fills an empty ledger. */
+    void loadCheckpoint(CheckpointSource checkpoints, String ledgerCode, long position) {
+        issued = checkpoints.readAccounts(ledgerCode, position, this::addAccount);
+    }
+
     void openAccount(long number, long openingBalance, long overdraftLimit, int state) {
-        accounts.setField(accounts.findOrInsertRecord(toKey(number)), BALANCE, openingBalance);
-        setTerms(number, overdraftLimit, state);
+        addAccount(number, openingBalance, overdraftLimit, state);
         issued = issued.add(BigInteger.valueOf(openingBalance));
     }
 
@@ -62,6 +66,11 @@ public final class SerialLedger {
 
     void prefetchAccount(long number, Prefetcher prefetcher) {
         accounts.prefetchRecord(toKey(number), 2, prefetcher);
+    }
+
+    private void addAccount(long number, long balance, long overdraftLimit, int state) {
+        accounts.setField(accounts.findOrInsertRecord(toKey(number)), BALANCE, balance);
+        setTerms(number, overdraftLimit, state);
     }
 
     private static long toKey(long number) {

@@ -3,26 +3,102 @@ package com.hexmoor.cli.verify;
 import com.hexmoor.cli.verify.ReplicaVerifier.ReplicaCheck;
 import com.hexmoor.client.HexmoorClient;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The result of comparing a whole cluster with a serial replay of its published order, at one position. */
-public record Verification(long position, long accountCount, List<ReplicaCheck> replicas, Mismatches mismatches) {
+/**
+ * The result of comparing a whole cluster with a serial replay of its published order, at one position.
+ *
+ * @param startPosition the position of the checkpoint from which the replay started, or 0
+ * @param assumptions what the replay took on trust
+ */
+public record Verification(
+        long startPosition, long position, long accountCount, List<ReplicaCheck> replicas, List<String> assumptions, Mismatches mismatches) {
     /** Verifies the cluster at its current position. It may be under load meanwhile. */
     public static Verification verifyCluster(HexmoorClient client, PrintWriter diagnostics) {
-        long position = HexmoorClient.await(client.readPosition());
         SerialExecutor executor = new SerialExecutor();
         Mismatches mismatches = new Mismatches();
-        new OrderVerifier(client, 0, executor, mismatches, _ -> {}).verifyThrough(position, diagnostics);
+        new OrderVerifier(client, 0, executor, mismatches, _ -> {})
+                .verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        return verifyReplicas(client, 0, executor, List.of(), mismatches, diagnostics);
+    }
+
+    /**
+     * Like {@link #verifyCluster}, from the last checkpoint of all ledgers at or before fromPosition, and with only the ids
+     * of the last windowPositions to 2 * windowPositions in memory.
+     */
+    static Verification verifyFrom(
+            HexmoorClient client, CheckpointSource checkpoints, long fromPosition, long windowPositions, PrintWriter diagnostics) {
+        long position = HexmoorClient.await(client.readPosition());
+        if (fromPosition > position) {
+            throw new IllegalArgumentException("--from " + fromPosition + " is after the last position, " + position);
+        }
+        SerialExecutor executor = new SerialExecutor();
+        long startPosition = loadCheckpoints(client, checkpoints, fromPosition, executor);
+        Mismatches mismatches = new Mismatches();
+        var window = new IdWindow(client, executor, mismatches, windowPositions);
+        var order = new OrderVerifier(client, startPosition, executor, mismatches, _ -> {});
+        order.setIdWindow(window);
+        order.verifyThrough(position, diagnostics);
+        window.checkRepeats();
+        List<String> assumptions = new ArrayList<>();
+        if (startPosition > 0) {
+            assumptions.add("the archived accounts at position " + startPosition
+                    + ", and that no later first use of an id repeats one from before it");
+        }
+        if (position - startPosition > 2 * windowPositions) {
+            assumptions.add("that no first use of an id repeats one from over " + windowPositions + " positions earlier");
+        }
+        if (window.getTrustedConflictCount() > 0) {
+            assumptions.add(window.getTrustedConflictCount() + " id_conflict results whose earlier use of the id was not in memory");
+        }
+        return verifyReplicas(client, startPosition, executor, assumptions, mismatches, diagnostics);
+    }
+
+    /** Returns the position of the loaded state. A ledger that was added later needs no checkpoint there. */
+    private static long loadCheckpoints(HexmoorClient client, CheckpointSource checkpoints, long maxPosition, SerialExecutor executor) {
+        List<String> codes = client.getLedgers().getCodes();
+        for (long limit = maxPosition; ; ) {
+            long[] positions = new long[codes.size()];
+            for (int ledger = 0; ledger < positions.length; ledger++) {
+                positions[ledger] = checkpoints.findAtOrBefore(codes.get(ledger), limit);
+            }
+            long position = Arrays.stream(positions).max().orElse(0);
+            if (position == 0) {
+                return 0;
+            }
+            if (IntStream.range(0, positions.length)
+                    .allMatch(ledger -> positions[ledger] == position || (positions[ledger] == 0 && isEmptyAt(client, ledger, position)))) {
+                for (int ledger = 0; ledger < positions.length; ledger++) {
+                    executor.getLedger(ledger).loadCheckpoint(checkpoints, codes.get(ledger), positions[ledger]);
+                }
+                executor.skipOperation(position, 0);
+                return position;
+            }
+            limit = position - 1;
+        }
+    }
+
+    private static boolean isEmptyAt(HexmoorClient client, int ledger, long position) {
+        Reply.Totals totals = HexmoorClient.await(client.sendRequest(new Request.ReadTotals(position, ledger, ""), Reply.Totals.class));
+        return totals.ledgers().getFirst().accountCount() == 0;
+    }
+
+    private static Verification verifyReplicas(
+            HexmoorClient client, long startPosition, SerialExecutor executor, List<String> assumptions, Mismatches mismatches, PrintWriter diagnostics) {
         List<ReplicaCheck> replicas = new ReplicaVerifier(client, executor, mismatches).verifyReplicas(diagnostics);
         long accountCount = IntStream.range(0, client.getLedgers().getCodes().size())
                 .mapToLong(ledger -> executor.getLedger(ledger).getAccountCount())
                 .sum();
-        return new Verification(position, accountCount, replicas, mismatches);
+        return new Verification(startPosition, executor.getLastPosition(), accountCount, replicas, assumptions, mismatches);
     }
 
     public List<ReplicaCheck> getUnreachableReplicas() {
@@ -46,13 +122,14 @@ public record Verification(long position, long accountCount, List<ReplicaCheck> 
         unreachableByNode.forEach((nodeId, checks) -> out.println("NOT CHECKED: "
                 + checks.stream().map(ReplicaCheck::ledger).collect(Collectors.joining(", ")) + " on " + nodeId
                 + " did not answer (" + checks.getFirst().failure() + ")"));
+        assumptions.forEach(assumption -> out.println("TRUSTED: " + assumption));
         mismatches.getDescriptions().forEach(description -> out.println("MISMATCH: " + description));
         if (mismatches.getCount() == 0) {
             int uncheckedCount = getUnreachableReplicas().size();
             out.printf(
                     Locale.ROOT,
                     "verified: %,d operations, and %,d accounts and all totals on %d of %d replicas, equal serial replay%s%n",
-                    position,
+                    position - startPosition,
                     accountCount,
                     replicas.size() - uncheckedCount,
                     replicas.size(),

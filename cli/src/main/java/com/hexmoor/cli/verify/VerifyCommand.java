@@ -2,6 +2,8 @@ package com.hexmoor.cli.verify;
 
 import com.hexmoor.cli.command.ClientCommand;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -9,6 +11,13 @@ import picocli.CommandLine.Option;
         name = "verify",
         description = "Replay the published order one at a time, and compare every outcome, balance and total.")
 public final class VerifyCommand extends ClientCommand {
+    /** About 1 GB of ids with the clearing workload. */
+    private static final long ID_WINDOW_POSITIONS = 1 << 23;
+
+    @Option(names = "--from", paramLabel = "POSITION", description = "Start at the archive's last common checkpoint at or before it, and use bounded memory.")
+    @Nullable
+    Long fromPosition;
+
     @Option(names = "--require-all-replicas", description = "Also fail if any replica does not answer.")
     boolean requiresAllReplicas;
 
@@ -18,7 +27,9 @@ public final class VerifyCommand extends ClientCommand {
 
     @Override
     protected void runCommand(HexmoorClient client) {
-        Verification verification = Verification.verifyCluster(client, getDiagnostics());
+        checkOption(fromPosition == null || fromPosition >= 0, "--from must not be negative");
+        Verification verification = fromPosition == null ? Verification.verifyCluster(client, getDiagnostics())
+            : Verification.verifyFrom(client, ArchivedCheckpoints.open(directory.getPath()), fromPosition, ID_WINDOW_POSITIONS, getDiagnostics());
         verification.printReport(getTextOutput());
         verification.mismatches().requireNone();
         if (requiresAllReplicas) {
