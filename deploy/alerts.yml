@@ -76,6 +76,47 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
           runbook: docs/operations.md#a-full-disk
+      - alert: HexmoorArchiveLagging
+        expr: min by (ledger) (hexmoor_replica_archive_lag_seconds) > 120 or min by (ledger) (hexmoor_replica_id_unarchived_files and hexmoor_replica_archive_lag_seconds) > 64
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of ledger {{ $labels.ledger }} lags."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorArchiveDamaged
+        expr: increase(hexmoor_replica_archive_damaged_objects_total[1h]) > 0 or increase(hexmoor_replica_id_damaged_objects_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of ledger {{ $labels.ledger }} has a missing or damaged object."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorColdChecksRising
+        expr: rate(hexmoor_replica_id_cold_checks_total[5m]) > 100 + 0.1 * rate(hexmoor_replica_decided_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the operations of ledger {{ $labels.ledger }} need a cold id check."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorColdChecksStalled
+        expr: hexmoor_replica_id_check_delay_seconds > 5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "An id check of ledger {{ $labels.ledger }} waits for the archive or the disk."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorDiskRunningOut
+        expr: hexmoor_disk_days_left < 7 unless on (instance) max by (instance) (hexmoor_replica_archive_lag_seconds) <= 120
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing is archived, and the disk of {{ $labels.instance }} will be full within a week."
+          runbook: docs/operations.md#warnings
+      - alert: HexmoorHeapRunningOut
+        expr: hexmoor_account_heap_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Accounts take over 80% of their heap on {{ $labels.instance }}."
+          runbook: docs/operations.md#warnings
       - alert: HexmoorNodeThreadSaturated
         expr: rate(hexmoor_node_busy_seconds_total[1m]) > 0.85
         for: 10m

@@ -174,3 +174,84 @@ tests:
             exp_annotations:
               summary: "The node thread of a is over 85% busy."
               runbook: docs/operations.md#metrics
+  - name: HexmoorArchiveLagging
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_archive_lag_seconds{instance="a", ledger="USD"}', values: 30x9 130+60x20}
+    alert_rule_test:
+      - {alertname: HexmoorArchiveLagging, eval_time: 9m}
+      - alertname: HexmoorArchiveLagging
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {ledger: USD, severity: warning}
+            exp_annotations:
+              summary: "The archive of ledger USD lags."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorArchiveDamaged
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_id_damaged_objects_total{instance="a", ledger="USD"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: HexmoorArchiveDamaged, eval_time: 9m}
+      - alertname: HexmoorArchiveDamaged
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: critical}
+            exp_annotations:
+              summary: "The archive of ledger USD has a missing or damaged object."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorColdChecksRising
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_id_cold_checks_total{instance="a", ledger="USD"}', values: 0+30000x9 600000+300000x20}
+      - {series: 'hexmoor_replica_decided_total{instance="a", ledger="USD"}', values: 0+600000x30}
+    alert_rule_test:
+      - {alertname: HexmoorColdChecksRising, eval_time: 9m}
+      - alertname: HexmoorColdChecksRising
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: warning}
+            exp_annotations:
+              summary: "Over a tenth of the operations of ledger USD need a cold id check."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorColdChecksStalled
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_replica_id_check_delay_seconds{instance="a", ledger="USD"}', values: 1x9 60+60x20}
+    alert_rule_test:
+      - {alertname: HexmoorColdChecksStalled, eval_time: 9m}
+      - alertname: HexmoorColdChecksStalled
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, ledger: USD, severity: critical}
+            exp_annotations:
+              summary: "An id check of ledger USD waits for the archive or the disk."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorDiskRunningOut
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_disk_days_left{instance="a"}', values: 30x9 5x20}
+      - {series: 'hexmoor_disk_days_left{instance="archiving"}', values: 5x30}
+      - {series: 'hexmoor_replica_archive_lag_seconds{instance="archiving", ledger="USD"}', values: 30x30}
+    alert_rule_test:
+      - {alertname: HexmoorDiskRunningOut, eval_time: 9m}
+      - alertname: HexmoorDiskRunningOut
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "Nothing is archived, and the disk of a will be full within a week."
+              runbook: docs/operations.md#warnings
+  - name: HexmoorHeapRunningOut
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_account_heap_ratio{instance="a"}', values: 0.7x9 0.85x20}
+    alert_rule_test:
+      - {alertname: HexmoorHeapRunningOut, eval_time: 9m}
+      - alertname: HexmoorHeapRunningOut
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "Accounts take over 80% of their heap on a."
+              runbook: docs/operations.md#warnings

@@ -53,9 +53,21 @@ final class StatusSummary {
                                     .max()
                                     .orElse(0)));
         }
-        List<String> problems = listProblems();
         lines.add("");
-        lines.addAll(problems.isEmpty() ? List.of("no problems") : problems);
+        nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.diskDaysLeft()))
+                .min(Double::compare)
+                .ifPresent(days -> lines.add(
+                        "no archive, so nothing is deleted: " + days + " days of disk left at the last hour's rate"));
+        List<String> warnings = nodes.stream()
+                .flatMap(node -> node.warnings().stream().map(warning -> "warning: " + node.id() + ": " + warning))
+                .toList();
+        List<String> problems = listProblems();
+        lines.addAll(warnings);
+        lines.addAll(problems);
+        if (problems.isEmpty()) {
+            lines.add(warnings.isEmpty() ? "no problems" : "no problems yet, but see the warnings");
+        }
         return lines;
     }
 

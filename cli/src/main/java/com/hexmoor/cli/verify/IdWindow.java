@@ -53,7 +53,8 @@ final class IdWindow {
         } else if (Outcome.isDuplicate(record.outcome)
                 && record.originalPosition > 0
                 && record.originalPosition <= evictedPosition) {
-            uncheckedRepeats.add(new Repeat(record.position, record.originalPosition, hashIdentity(record), record.outcome));
+            uncheckedRepeats.add(
+                    new Repeat(record.position, record.originalPosition, hashIdentity(record), record.outcome));
             if (uncheckedRepeats.size() == MAX_UNCHECKED_REPEATS) {
                 checkRepeats();
             }

@@ -2,12 +2,12 @@ package com.hexmoor.cli.verify;
 
 import com.hexmoor.cli.verify.ReplicaVerifier.ReplicaCheck;
 import com.hexmoor.client.HexmoorClient;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.Request;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +21,12 @@ import java.util.stream.IntStream;
  * @param assumptions what the replay took on trust
  */
 public record Verification(
-        long startPosition, long position, long accountCount, List<ReplicaCheck> replicas, List<String> assumptions, Mismatches mismatches) {
+        long startPosition,
+        long position,
+        long accountCount,
+        List<ReplicaCheck> replicas,
+        List<String> assumptions,
+        Mismatches mismatches) {
     /** Verifies the cluster at its current position. It may be under load meanwhile. */
     public static Verification verifyCluster(HexmoorClient client, PrintWriter diagnostics) {
         SerialExecutor executor = new SerialExecutor();
@@ -36,7 +41,11 @@ public record Verification(
      * of the last windowPositions to 2 * windowPositions in memory.
      */
     static Verification verifyFrom(
-            HexmoorClient client, CheckpointSource checkpoints, long fromPosition, long windowPositions, PrintWriter diagnostics) {
+            HexmoorClient client,
+            CheckpointSource checkpoints,
+            long fromPosition,
+            long windowPositions,
+            PrintWriter diagnostics) {
         long position = HexmoorClient.await(client.readPosition());
         if (fromPosition > position) {
             throw new IllegalArgumentException("--from " + fromPosition + " is after the last position, " + position);
@@ -55,16 +64,19 @@ public record Verification(
                     + ", and that no later first use of an id repeats one from before it");
         }
         if (position - startPosition > 2 * windowPositions) {
-            assumptions.add("that no first use of an id repeats one from over " + windowPositions + " positions earlier");
+            assumptions.add(
+                    "that no first use of an id repeats one from over " + windowPositions + " positions earlier");
         }
         if (window.getTrustedConflictCount() > 0) {
-            assumptions.add(window.getTrustedConflictCount() + " id_conflict results whose earlier use of the id was not in memory");
+            assumptions.add(window.getTrustedConflictCount()
+                    + " id_conflict results whose earlier use of the id was not in memory");
         }
         return verifyReplicas(client, startPosition, executor, assumptions, mismatches, diagnostics);
     }
 
     /** Returns the position of the loaded state. A ledger that was added later needs no checkpoint there. */
-    private static long loadCheckpoints(HexmoorClient client, CheckpointSource checkpoints, long maxPosition, SerialExecutor executor) {
+    private static long loadCheckpoints(
+            HexmoorClient client, CheckpointSource checkpoints, long maxPosition, SerialExecutor executor) {
         List<String> codes = client.getLedgers().getCodes();
         for (long limit = maxPosition; ; ) {
             long[] positions = new long[codes.size()];
@@ -76,7 +88,8 @@ public record Verification(
                 return 0;
             }
             if (IntStream.range(0, positions.length)
-                    .allMatch(ledger -> positions[ledger] == position || (positions[ledger] == 0 && isEmptyAt(client, ledger, position)))) {
+                    .allMatch(ledger -> positions[ledger] == position
+                            || (positions[ledger] == 0 && isEmptyAt(client, ledger, position)))) {
                 for (int ledger = 0; ledger < positions.length; ledger++) {
                     executor.getLedger(ledger).loadCheckpoint(checkpoints, codes.get(ledger), positions[ledger]);
                 }
@@ -88,17 +101,24 @@ public record Verification(
     }
 
     private static boolean isEmptyAt(HexmoorClient client, int ledger, long position) {
-        Reply.Totals totals = HexmoorClient.await(client.sendRequest(new Request.ReadTotals(position, ledger, ""), Reply.Totals.class));
+        Reply.Totals totals = HexmoorClient.await(
+                client.sendRequest(new Request.ReadTotals(position, ledger, ""), Reply.Totals.class));
         return totals.ledgers().getFirst().accountCount() == 0;
     }
 
     private static Verification verifyReplicas(
-            HexmoorClient client, long startPosition, SerialExecutor executor, List<String> assumptions, Mismatches mismatches, PrintWriter diagnostics) {
+            HexmoorClient client,
+            long startPosition,
+            SerialExecutor executor,
+            List<String> assumptions,
+            Mismatches mismatches,
+            PrintWriter diagnostics) {
         List<ReplicaCheck> replicas = new ReplicaVerifier(client, executor, mismatches).verifyReplicas(diagnostics);
         long accountCount = IntStream.range(0, client.getLedgers().getCodes().size())
                 .mapToLong(ledger -> executor.getLedger(ledger).getAccountCount())
                 .sum();
-        return new Verification(startPosition, executor.getLastPosition(), accountCount, replicas, assumptions, mismatches);
+        return new Verification(
+                startPosition, executor.getLastPosition(), accountCount, replicas, assumptions, mismatches);
     }
 
     public List<ReplicaCheck> getUnreachableReplicas() {

@@ -1,8 +1,8 @@
 package com.hexmoor.cli.verify;
 
+import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import com.hexmoor.cli.command.ClientCommand;
 import com.hexmoor.client.HexmoorClient;
-import com.hexmoor.cli.cluster.ArchivedCheckpoints;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,7 +14,10 @@ public final class VerifyCommand extends ClientCommand {
     /** About 1 GB of ids with the clearing workload. */
     private static final long ID_WINDOW_POSITIONS = 1 << 23;
 
-    @Option(names = "--from", paramLabel = "POSITION", description = "Start at the archive's last common checkpoint at or before it, and use bounded memory.")
+    @Option(
+            names = "--from",
+            paramLabel = "POSITION",
+            description = "Start at the archive's last common checkpoint at or before it, and use bounded memory.")
     @Nullable
     Long fromPosition;
 
@@ -28,8 +31,14 @@ public final class VerifyCommand extends ClientCommand {
     @Override
     protected void runCommand(HexmoorClient client) {
         checkOption(fromPosition == null || fromPosition >= 0, "--from must not be negative");
-        Verification verification = fromPosition == null ? Verification.verifyCluster(client, getDiagnostics())
-            : Verification.verifyFrom(client, ArchivedCheckpoints.open(directory.getPath()), fromPosition, ID_WINDOW_POSITIONS, getDiagnostics());
+        Verification verification = fromPosition == null
+                ? Verification.verifyCluster(client, getDiagnostics())
+                : Verification.verifyFrom(
+                        client,
+                        ArchivedCheckpoints.open(directory.getPath()),
+                        fromPosition,
+                        ID_WINDOW_POSITIONS,
+                        getDiagnostics());
         verification.printReport(getTextOutput());
         verification.mismatches().requireNone();
         if (requiresAllReplicas) {

@@ -55,7 +55,9 @@ class VerifyFromTest implements CheckpointSource {
 
     @Test
     void refusesAFuturePosition() {
-        assertThatIllegalArgumentException().isThrownBy(() -> verifyFrom(5, 100)).withMessageContaining("last position");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> verifyFrom(5, 100))
+                .withMessageContaining("last position");
     }
 
     @Test
@@ -74,7 +76,8 @@ class VerifyFromTest implements CheckpointSource {
         log.add(new Entry(createPayment(7, 10), DUPLICATE, 3));
         log.add(new Entry(createPayment(1, 10), Outcome.markDuplicate(Outcome.EXPIRED), 3));
         log.add(new Entry(log.getFirst().operation, Outcome.COMMITTED, 0));
-        assertThat(verifyFrom(4, 100)).contains("MISMATCH: position 8", "MISMATCH: position 9", "MISMATCH: position 10");
+        assertThat(verifyFrom(4, 100))
+                .contains("MISMATCH: position 8", "MISMATCH: position 9", "MISMATCH: position 10");
     }
 
     @Test
@@ -136,9 +139,12 @@ class VerifyFromTest implements CheckpointSource {
             case Request.ListAccounts list ->
                 new Reply.Accounts(
                         list.position(),
-                        List.of(new Reply.Account(1, 70, 0, Operation.STATE_OPEN), new Reply.Account(2, 30, 0, Operation.STATE_OPEN)),
+                        List.of(
+                                new Reply.Account(1, 70, 0, Operation.STATE_OPEN),
+                                new Reply.Account(2, 30, 0, Operation.STATE_OPEN)),
                         -1);
-            case Request.ReadTotals read -> new Reply.Totals(read.position(), List.of(new Reply.LedgerTotal(0, 2, issued, issued)));
+            case Request.ReadTotals read ->
+                new Reply.Totals(read.position(), List.of(new Reply.LedgerTotal(0, 2, issued, issued)));
             default -> new Reply.Position(log.size());
         };
     }
@@ -151,7 +157,8 @@ class VerifyFromTest implements CheckpointSource {
         ByteWriter payload = new ByteWriter().writeVarint(1);
         OperationCodec.encode(operation, payload);
         var page = new RecordPage.Builder();
-        page.addRecord(position, 1000, entry.outcome, entry.originalPosition, payload.getArray(), 0, payload.getLength());
+        page.addRecord(
+                position, 1000, entry.outcome, entry.originalPosition, payload.getArray(), 0, payload.getLength());
         return new Reply.Records(log.size(), List.of("system", "admin"), page.buildPage());
     }
 }

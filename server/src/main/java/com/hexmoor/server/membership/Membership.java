@@ -176,7 +176,14 @@ public final class Membership implements Node {
         refusalsByPeer.forEach(
                 (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
         problems.addAll(status.problems());
-        return new NodeStatus(status.ready(), status.leader(), status.position(), status.replicas(), problems);
+        return new NodeStatus(
+                status.ready(),
+                status.leader(),
+                status.position(),
+                status.replicas(),
+                problems,
+                status.warnings(),
+                status.diskDaysLeft());
     }
 
     @Override

@@ -24,7 +24,9 @@ public record ClusterStatus(List<NodeReport> nodes) {
             @JsonFormat(shape = JsonFormat.Shape.STRING) long position,
             List<String> ledgers,
             List<ReplicaReport> replicas,
-            List<String> problems) {}
+            List<String> problems,
+            List<String> warnings,
+            @Nullable Double diskDaysLeft) {}
 
     /** One replica; see {@link NodeStatus.Replica}. */
     public record ReplicaReport(

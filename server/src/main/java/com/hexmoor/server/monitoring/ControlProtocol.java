@@ -26,6 +26,13 @@ final class ControlProtocol {
         }
         out.writeVarint(status.problems().size());
         status.problems().forEach(out::writeString);
+        out.writeVarint(status.warnings().size());
+        status.warnings().forEach(out::writeString);
+        Double diskDaysLeft = status.diskDaysLeft();
+        out.writeBoolean(diskDaysLeft != null);
+        if (diskDaysLeft != null) {
+            out.writeLong(Double.doubleToLongBits(diskDaysLeft));
+        }
     }
 
     static NodeStatus decodeStatus(ByteReader in) {
@@ -36,7 +43,9 @@ final class ControlProtocol {
                 decodeList(
                         in,
                         () -> new NodeStatus.Replica(in.readString(), in.readVarint(), in.readLong(), in.readVarint())),
-                decodeList(in, in::readString));
+                decodeList(in, in::readString),
+                decodeList(in, in::readString),
+                in.readBoolean() ? Double.longBitsToDouble(in.readLong()) : null);
     }
 
     private static <T> List<T> decodeList(ByteReader in, Supplier<T> decodeElement) {

@@ -99,6 +99,8 @@ public final class StatusCollector {
                 status.position(),
                 node.ledgers().stream().map(cluster.ledgers()::get).toList(),
                 replicas,
-                status.problems());
+                status.problems(),
+                status.warnings(),
+                status.diskDaysLeft());
     }
 }

@@ -15,6 +15,7 @@ import com.hexmoor.server.storage.DiskReserve;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger or standby node. It hosts replicas, and connects them to the relays, the sequencers and each other. */
@@ -31,15 +32,22 @@ public final class LedgerNode implements Node {
 
     private final RelayConnections relays;
 
+    private final CapacityWarnings warnings;
     private final long diskReserveBytes;
     private long freeDiskBytes = Long.MAX_VALUE;
     private long nextHousekeepingNanos;
+    private long nextSampleNanos;
 
     public LedgerNode(NodeRuntime runtime) {
         this.runtime = runtime;
         services = NodeServices.create(runtime);
         parallelInputs = new ParallelInputs(runtime);
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER);
+        warnings = new CapacityWarnings(runtime.getArchive() != null);
+        runtime.registerMetric(
+                "hexmoor_account_heap_ratio",
+                "The share in use of the heap for accounts; openings are refused at 1.",
+                services.memory()::getAccountRatio);
         diskReserveBytes = DiskReserve.getBytes(runtime);
         openHosts();
         relays = new RelayConnections(runtime);
@@ -98,6 +106,10 @@ public final class LedgerNode implements Node {
             nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
             freeDiskBytes = runtime.getDisk().getFreeBytes();
             sendDurablePositions();
+            if (nowNanos >= nextSampleNanos) {
+                nextSampleNanos = nowNanos + CapacityWarnings.SAMPLE_INTERVAL_NANOS;
+                warnings.addSample(collectFigures());
+            }
         }
         // Between the two thresholds, gateways refuse new work while the sequenced work finishes.
         boolean diskLow = freeDiskBytes < diskReserveBytes;
@@ -128,12 +140,22 @@ public final class LedgerNode implements Node {
         if (freeDiskBytes < diskReserveBytes) {
             problems.add("its disk is nearly full: free_bytes=" + freeDiskBytes + ", reserve=" + diskReserveBytes);
         }
+        double diskDaysLeft = services.historyVolume().estimateDaysLeft();
         return new NodeStatus(
                 freeDiskBytes >= diskReserveBytes && hosts.stream().allMatch(ReplicaHost::isReady),
                 false,
                 hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).min().orElse(0),
                 hosts.stream().map(ReplicaHost::getStatus).toList(),
-                problems);
+                problems,
+                warnings.listWarnings(
+                        collectFigures(), diskDaysLeft, services.memory().getAccountRatio()),
+                runtime.getArchive() == null ? Math.round(10 * diskDaysLeft) / 10.0 : null);
+    }
+
+    private List<CapacityWarnings.LedgerFigures> collectFigures() {
+        return hosts.stream()
+                .flatMap(host -> Stream.ofNullable(host.collectFigures()))
+                .toList();
     }
 
     private void openHosts() {

@@ -223,6 +223,22 @@ final class ReplicaHost {
                 code, engine.getDecidedPosition(), engine.getStateHash(), engine.getUndecidedCount());
     }
 
+    /** Returns null while no replica is open. */
+    CapacityWarnings.@Nullable LedgerFigures collectFigures() {
+        if (replica == null) {
+            return null;
+        }
+        var ids = replica.idIndex.getStatistics();
+        return new CapacityWarnings.LedgerFigures(
+                code,
+                replica.maintenance.getArchiveLagNanos(),
+                ids.unarchivedFileCount(),
+                replica.maintenance.getDamagedObjectCount() + ids.damagedCount(),
+                replica.idIndex.getCheckDelayNanos(runtime.getNanoTime()),
+                ids.checkCount(),
+                replica.engine.getDecidedCount());
+    }
+
     void addProblems(List<String> problems, long nowNanos) {
         if (replica == null) {
             problems.add(code + " is loading its checkpoint");
@@ -251,8 +267,12 @@ final class ReplicaHost {
                     .filter(participant -> participant != ledger)
                     .mapToObj(runtime.getCluster().ledgers()::get)
                     .toList();
-            problems.add("%s has %d undecided operations; the oldest, at position %d, waits for one of %s"
-                    .formatted(code, getReplica().engine.getUndecidedCount(), oldest.position, ledgers));
+            problems.add("%s has %d undecided operations; the oldest, at position %d, waits for %s"
+                    .formatted(
+                            code,
+                            getReplica().engine.getUndecidedCount(),
+                            oldest.position,
+                            ledgers.isEmpty() ? "its id check" : "one of " + ledgers));
         }
     }
 

@@ -115,7 +115,9 @@ public final class RetryBenchmark implements ResultListener {
         window.acquireUninterruptibly(WINDOW);
         window.release(WINDOW);
         long failed = failedCount.sumThenReset();
-        System.out.printf("%-28s %,9.0f/s, %,d failed%n", name, (count - failed) * 1e9 / (System.nanoTime() - startNanos), failed);
+        System.out.printf(
+                "%-28s %,9.0f/s, %,d failed%n",
+                name, (count - failed) * 1e9 / (System.nanoTime() - startNanos), failed);
         if (wrongCount.sum() > 0) {
             throw new IllegalStateException(wrongCount.sum() + " retries did not return the first result");
         }
@@ -124,7 +126,8 @@ public final class RetryBenchmark implements ResultListener {
     private void fillTransfer(int number, Operation transfer) {
         generator.fillTransfer(number, transfer);
         if (isOrdered) {
-            TransferId id = TransferId.ofTime(startMillis + number / IDS_PER_MILLISECOND, transfer.idHigh, transfer.idLow);
+            TransferId id =
+                    TransferId.ofTime(startMillis + number / IDS_PER_MILLISECOND, transfer.idHigh, transfer.idLow);
             transfer.idHigh = id.high();
             transfer.idLow = id.low();
         }

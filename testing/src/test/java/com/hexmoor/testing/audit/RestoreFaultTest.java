@@ -16,6 +16,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,9 +64,13 @@ class RestoreFaultTest {
                     cluster.commitOperation(client, new AccountOpening(ledger, 1, OPENING_BALANCE, 0));
                     cluster.commitOperation(client, new AccountOpening(ledger, 2, 0, 0));
                 }
-                cluster.waitUntil("a snapshot is uploaded", () -> {
+                cluster.waitUntil("a snapshot and a common checkpoint are uploaded", () -> {
                     commitTransfers(cluster, client, firstResults);
-                    return !archive.list("ledgers/USD/snapshots/", "", 1).isEmpty();
+                    long checkpointPosition = new CommonCheckpoints(archive, "USD").findAtOrBefore(Long.MAX_VALUE);
+                    return !archive.list("ledgers/USD/snapshots/", "", 1).isEmpty()
+                            && checkpointPosition > 0
+                            && new CommonCheckpoints(archive, "EUR").findAtOrBefore(checkpointPosition)
+                                    == checkpointPosition;
                 });
                 cluster.killNodes(List.of("ledger-0-1"));
                 FileDamage.deleteTree(cluster.getDataDirectory("ledger-0-1"));
@@ -79,6 +84,12 @@ class RestoreFaultTest {
                                                 .findEnd()
                                                 .position()
                                         >= position));
+                var report = new StringWriter();
+                assertThat(Main.createCommandLine()
+                                .setOut(new PrintWriter(report))
+                                .execute("-d", oldDirectory.toString(), "verify", "--from", Long.toString(position)))
+                        .isZero();
+                assertThat(report.toString()).contains("TRUSTED: the archived accounts", "verified: ");
             }
         }
         String oldToken = ClientConfig.load(oldDirectory.resolve("client.toml")).token();

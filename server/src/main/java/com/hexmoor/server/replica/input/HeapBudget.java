@@ -48,6 +48,15 @@ public final class HeapBudget {
         return shares.computeIfAbsent(ledger, (int key) -> new Share(estimateFraction(key)));
     }
 
+    /** Returns the share of the accounts' heap that is in use. */
+    public double getAccountRatio() {
+        return (double) sumShares(share -> share.accountCount) / getAccountCapacity();
+    }
+
+    private long getAccountCapacity() {
+        return getNodeBytes(Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent)) / ACCOUNT_BYTES;
+    }
+
     /** Splits the heap half by the ledgers' expected loads and half evenly, in case that expectation is wrong. */
     private double estimateFraction(int ledger) {
         List<Integer> hosted = runtime.getSelf().ledgers();
@@ -118,9 +127,7 @@ public final class HeapBudget {
 
         /** Returns how many more accounts fit on the node, in all of its ledgers together. */
         long getFreeAccountCount() {
-            long capacity =
-                    getNodeBytes(Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent)) / ACCOUNT_BYTES;
-            return Math.max(0, capacity - sumShares(share -> share.accountCount));
+            return Math.max(0, getAccountCapacity() - sumShares(share -> share.accountCount));
         }
 
         private long getOwnBytes(int percent) {

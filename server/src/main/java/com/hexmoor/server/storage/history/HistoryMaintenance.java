@@ -65,6 +65,14 @@ public final class HistoryMaintenance {
         return deadline;
     }
 
+    public long getArchiveLagNanos() {
+        return archiveJobs == null ? 0 : archiveJobs.tail.getLagNanos(runtime.getNanoTime());
+    }
+
+    public long getDamagedObjectCount() {
+        return archiveJobs == null ? 0 : archiveJobs.scrubber.getDamagedCount();
+    }
+
     public void onFetchSegment(Link link, ByteReader message) {
         repair.onFetchSegment(link, message);
     }

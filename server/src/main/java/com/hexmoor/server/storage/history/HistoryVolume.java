@@ -104,7 +104,8 @@ public final class HistoryVolume {
                 .toList();
     }
 
-    private double estimateDaysLeft() {
+    /** Returns the days until the disk is full at the last hour's rate, if nothing more is archived. */
+    public double estimateDaysLeft() {
         long usableBytes = freeBytes
                 - reserveBytes
                 + deleters.stream().mapToLong(SegmentDeleter::getDeletableBytes).sum();
