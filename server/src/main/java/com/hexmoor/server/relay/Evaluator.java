@@ -108,8 +108,7 @@ final class Evaluator extends Exchange {
         super.evictExpired();
         // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it
         // knows.
-        hasIncompleteChains |= table.listOperations().stream()
-                .anyMatch(operation -> !table.isInWindow(operation.position) && operation.getShape() == 0);
+        hasIncompleteChains |= table.listExpiredOperations().stream().anyMatch(operation -> operation.getShape() == 0);
     }
 
     @Override

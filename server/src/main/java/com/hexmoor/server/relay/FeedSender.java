@@ -40,7 +40,7 @@ final class FeedSender {
     }
 
     /** Returns the time at which to call again at the latest, heartbeats aside. */
-    long sendIfDue(boolean live, long nowNanos) {
+    long sendIfDue(boolean live, long evictedPosition, long nowNanos) {
         LogCursor head = window.getHead();
         boolean hasBatch = head.position() > sentPosition;
         long dueNanos = hasBatch ? nextSliceTickNanos : nextResultTickNanos;
@@ -58,7 +58,7 @@ final class FeedSender {
             long nodeDueNanos = node.sentNanos
                     + (hasOutput || node.isBehind(head) ? progressIntervalNanos : heartbeatIntervalNanos);
             if (isUrgent || nowNanos >= nodeDueNanos || live != node.sentLive) {
-                node.sendOutput(window, live, nowNanos);
+                node.sendOutput(window, live, evictedPosition, nowNanos);
                 messageCount += isUrgent ? 1 : 0;
             } else {
                 deadlineNanos = Math.min(deadlineNanos, nodeDueNanos);

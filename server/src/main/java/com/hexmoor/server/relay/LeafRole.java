@@ -23,6 +23,7 @@ final class LeafRole implements TreeRole {
     private SectionWriter output;
     private boolean isRestartRequested;
     private long rootLiveUntilNanos;
+    private long rootEvictedPosition;
     private long nextTickNanos;
 
     LeafRole(NodeRuntime runtime, ReadMerger merger, RelayLimits limits, TickPolicy ticks, int rootIndex) {
@@ -59,10 +60,10 @@ final class LeafRole implements TreeRole {
     public void onRelayMessage(Link from, ByteReader message, long nowNanos) {
         SectionWriter.decodeSections(message, (kind, subject, body) -> {
             switch (kind) {
-                case FeedProtocol.STATUS ->
-                    rootLiveUntilNanos = body.readBoolean()
-                            ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster())
-                            : 0;
+                case FeedProtocol.STATUS -> {
+                    rootLiveUntilNanos = body.readBoolean() ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster()) : 0;
+                    rootEvictedPosition = body.readVarint();
+                }
                 case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;
                 case FeedProtocol.PUBLISH -> held.add(Publication.decode(subject, body), nowNanos);
                 default -> throw new IllegalStateException("unknown section kind=" + kind + " from the root relay");
@@ -94,6 +95,11 @@ final class LeafRole implements TreeRole {
     }
 
     @Override
+    public long getEvictedPosition() {
+        return Math.max(rootEvictedPosition, merger.table.getEvictedPosition());
+    }
+
+    @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
         if (!link.isOpen()) {
             rootLiveUntilNanos = 0;
@@ -106,7 +112,7 @@ final class LeafRole implements TreeRole {
         if (nowNanos < nextTickNanos) {
             return nextTickNanos;
         }
-        nextTickNanos = nowNanos + ticks.getResultIntervalNanos(ticks.getLeafCount());
+        nextTickNanos = nowNanos + ticks.getTreeIntervalNanos();
         merger.drainMerges();
         Publication.encodeRelayResults(output, merger.merges);
         merger.merges.clear();

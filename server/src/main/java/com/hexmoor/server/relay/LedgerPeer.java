@@ -70,13 +70,13 @@ final class LedgerPeer {
         return false;
     }
 
-    void sendOutput(BatchWindow window, boolean live, long nowNanos) {
+    void sendOutput(BatchWindow window, boolean live, long evictedPosition, long nowNanos) {
         for (int index = 0; index < replicas.size(); index++) {
             replicas.get(index).writeSections(window.getHead(), nowNanos);
         }
         output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
                 .writeBoolean(live)
-                .writeVarint(Math.max(window.getStartPosition(), servedSincePosition));
+                .writeVarint(Math.max(window.getStartPosition(), servedSincePosition)).writeVarint(Math.max(evictedPosition, servedSincePosition));
         output.flush();
         sentNanos = nowNanos;
         sentLive = live;

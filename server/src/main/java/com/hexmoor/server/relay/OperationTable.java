@@ -17,9 +17,6 @@ final class OperationTable {
     private static final int PARTICIPANT_BYTES = 20;
     private static final int REPEAT_BYTES = 32;
 
-    /** More positions than are normally in flight, and few enough for the processor's cache. */
-    private static final int MAX_SLOTS = 1 << 18;
-
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
@@ -27,26 +24,32 @@ final class OperationTable {
     private final short[] outcomes;
     private final long maxBytes;
 
-    /** By the low bits of the position. An operation that a later one displaces moves to overflow. */
+    /** The operations in the window, by the low bits of their positions. */
     private final @Nullable PendingOperation[] slots;
 
-    private final Long2ObjectHashMap<PendingOperation> overflow = new Long2ObjectHashMap<>();
+    /** The operations outside the window. */
+    private final Long2ObjectHashMap<PendingOperation> expiredOperations = new Long2ObjectHashMap<>();
     private long floorPosition;
     private long headPosition;
     private int operationCount;
+
+    /** slots has no operation at or below this position, which is at least floorPosition. */
+    private long emptyThroughPosition;
 
     /** The bytes of repeats, and of participants after the fourth. */
     private long extraBytes;
 
     private long evictionBytes;
+    private long evictedPosition;
 
     OperationTable(long startPosition, RelayLimits limits) {
         outcomes = new short[limits.windowPositions()];
-        slots = new PendingOperation[Math.min(outcomes.length, MAX_SLOTS)];
+        slots = new PendingOperation[outcomes.length];
         maxBytes = limits.operationBytes();
         evictionBytes = maxBytes;
         floorPosition = startPosition;
         headPosition = startPosition;
+        emptyThroughPosition = startPosition;
     }
 
     int getOperationCount() {
@@ -60,6 +63,14 @@ final class OperationTable {
     /** Extends the window through endPosition, with every new position undecided. */
     void advanceTo(long endPosition) {
         floorPosition = Math.max(floorPosition, endPosition - outcomes.length);
+        while (emptyThroughPosition < floorPosition) {
+            int slot = getSlot(++emptyThroughPosition);
+            PendingOperation expired = slots[slot];
+            if (expired != null) {
+                expiredOperations.put(expired.position, expired);
+                slots[slot] = null;
+            }
+        }
         while (headPosition < endPosition) {
             int index = (int) (headPosition + 1) & (outcomes.length - 1);
             int count = (int) Math.min(endPosition - headPosition, outcomes.length - index);
@@ -70,22 +81,18 @@ final class OperationTable {
 
     /** Returns UNDECIDED also outside the window, and for an operation that committed as part of a range. */
     int findOutcome(long position) {
-        return isInWindow(position) ? outcomes[(int) position & (outcomes.length - 1)] : Outcome.UNDECIDED;
+        return isInWindow(position) ? outcomes[getSlot(position)] : Outcome.UNDECIDED;
     }
 
     void setOutcome(long position, int outcome) {
         if (isInWindow(position)) {
-            outcomes[(int) position & (outcomes.length - 1)] = (short) outcome;
+            outcomes[getSlot(position)] = (short) outcome;
         }
     }
 
     @Nullable
     PendingOperation findOperation(long position) {
-        PendingOperation operation = slots[getSlot(position)];
-        if (operation != null && operation.position == position) {
-            return operation;
-        }
-        return overflow.isEmpty() ? null : overflow.get(position);
+        return isInWindow(position) ? slots[getSlot(position)] : expiredOperations.get(position);
     }
 
     /** Loads the operations at the first count positions into the processor's cache. */
@@ -93,7 +100,7 @@ final class OperationTable {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             prefetched[index] = slots[getSlot(positions[index])];
-            sum += outcomes[(int) positions[index] & (outcomes.length - 1)];
+            sum += outcomes[getSlot(positions[index])];
         }
         for (int index = 0; index < count; index++) {
             PendingOperation operation = prefetched[index];
@@ -114,12 +121,12 @@ final class OperationTable {
     }
 
     void addOperation(PendingOperation operation) {
-        int slot = getSlot(operation.position);
-        PendingOperation displaced = slots[slot];
-        if (displaced != null) {
-            overflow.put(displaced.position, displaced);
+        if (isInWindow(operation.position)) {
+            slots[getSlot(operation.position)] = operation;
+            emptyThroughPosition = Math.min(emptyThroughPosition, operation.position - 1);
+        } else {
+            expiredOperations.put(operation.position, operation);
         }
-        slots[slot] = operation;
         operationCount++;
         extraBytes += getExtraBytes(operation);
     }
@@ -134,11 +141,10 @@ final class OperationTable {
     }
 
     void removeOperation(PendingOperation operation) {
-        int slot = getSlot(operation.position);
-        if (operation.equals(slots[slot])) {
-            slots[slot] = null;
+        if (isInWindow(operation.position)) {
+            slots[getSlot(operation.position)] = null;
         } else {
-            overflow.remove(operation.position);
+            expiredOperations.remove(operation.position);
         }
         operationCount--;
         extraBytes = Math.max(0, extraBytes - getExtraBytes(operation));
@@ -146,9 +152,12 @@ final class OperationTable {
 
     /** Returns a copy, in no particular order. */
     List<PendingOperation> listOperations() {
-        var operations = new ArrayList<PendingOperation>(overflow.values());
-        for (int slot = 0; slot < slots.length && operations.size() < operationCount; slot++) {
-            PendingOperation operation = slots[slot];
+        var operations = new ArrayList<PendingOperation>(expiredOperations.values());
+        while (emptyThroughPosition < headPosition && slots[getSlot(emptyThroughPosition + 1)] == null) {
+            emptyThroughPosition++;
+        }
+        for (long position = emptyThroughPosition + 1; operations.size() < operationCount; position++) {
+            PendingOperation operation = slots[getSlot(position)];
             if (operation != null) {
                 operations.add(operation);
             }
@@ -156,10 +165,19 @@ final class OperationTable {
         return operations;
     }
 
+    List<PendingOperation> listExpiredOperations() {
+        return new ArrayList<>(expiredOperations.values());
+    }
+
+    /** Returns a position above which the table has kept every undecided operation. */
+    long getEvictedPosition() {
+        return Math.max(floorPosition, evictedPosition);
+    }
+
     /** Removes the operations outside the window that no chain names. */
     void evictExpired() {
-        for (PendingOperation operation : listOperations()) {
-            if (!isInWindow(operation.position) && operation.firstLink == null) {
+        for (PendingOperation operation : listExpiredOperations()) {
+            if (operation.firstLink == null) {
                 removeOperation(operation);
             }
         }
@@ -175,6 +193,7 @@ final class OperationTable {
         for (int index = 0; index < operations.size() && getByteCount() > maxBytes / 2; index++) {
             PendingOperation operation = operations.get(index);
             removeOperation(operation);
+            evictedPosition = Math.max(evictedPosition, operation.position);
             if (operation.firstLink != null) {
                 operation.repeats = null;
                 addOperation(operation);

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -88,9 +89,9 @@ final class PendingOperation extends ReadSet {
                 .forEach(rank -> out.writeByte(rank).writeSignedVarint(LegRead.PASSED));
     }
 
-    /** Reads from each cache line of the operation and its arrays. */
+    /** Reads from each cache line of the operation, its arrays and its newest link. */
     long loadLines() {
-        return getShape() + tightestRead + ledgers.length + (rankMasks == null ? 0 : rankMasks[rankMasks.length - 1]);
+        return getShape() + tightestRead + (firstLink == null ? 0 : firstLink.delta) + ledgers.length + (rankMasks == null ? 0 : rankMasks[rankMasks.length - 1]);
     }
 
     /** Notes that ledger has published reads. */

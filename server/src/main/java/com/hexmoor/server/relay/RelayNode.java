@@ -129,7 +129,7 @@ public final class RelayNode implements Node {
         deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
         deadline = Math.min(deadline, sendToGateways(nowNanos));
         boolean live = followsLog(nowNanos) && server.role.hasLiveRoot(nowNanos);
-        return Math.min(deadline, server.sender.sendIfDue(live, nowNanos));
+        return Math.min(deadline, server.sender.sendIfDue(live, server.role.getEvictedPosition(), nowNanos));
     }
 
     @Override
@@ -198,10 +198,7 @@ public final class RelayNode implements Node {
         }
         server.exchange.drainMerges();
         if (gateways.hasUrgentResults()) {
-            // Each gateway receives such a message from every relay.
-            int messageCount =
-                    Math.max(gateways.sendUrgentResults(), context.ticks().getRelayCount());
-            nextResultsNanos = nowNanos + context.ticks().getResultIntervalNanos(messageCount);
+            nextResultsNanos = nowNanos + context.ticks().getGatewayIntervalNanos(gateways.sendUrgentResults());
         }
         if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + healthIntervalNanos) {
             lastHealthNanos = nowNanos;

@@ -132,6 +132,11 @@ final class RootRole implements TreeRole {
     }
 
     @Override
+    public long getEvictedPosition() {
+        return evaluator.table.getEvictedPosition();
+    }
+
+    @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
         return Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
     }
@@ -176,11 +181,11 @@ final class RootRole implements TreeRole {
             return dueNanos;
         }
         for (Leaf leaf : leaves) {
-            leaf.output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT).writeBoolean(followsLog);
+            leaf.output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT).writeBoolean(followsLog).writeVarint(getEvictedPosition());
             sendResults(leaf.output, results);
         }
         LinkQueues.enforceLimit(leaves, leaf -> leaf.link, limits.queuedBytes() / 2);
-        nextLeafTickNanos = nowNanos + (results.isEmpty() ? 0 : ticks.getResultIntervalNanos(leaves.size()));
+        nextLeafTickNanos = nowNanos + (results.isEmpty() ? 0 : ticks.getTreeIntervalNanos());
         nextHeartbeatNanos = nowNanos + FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         sentFollowsLog = followsLog;
         results.clear();

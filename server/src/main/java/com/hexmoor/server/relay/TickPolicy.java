@@ -34,15 +34,6 @@ final class TickPolicy {
         relayCount = cluster.findNodes(Role.RELAY).size();
     }
 
-    int getRelayCount() {
-        return relayCount;
-    }
-
-    /** Returns the mean number of leaves in a zone. */
-    int getLeafCount() {
-        return relayCount / ClusterConfig.ZONE_COUNT - 1;
-    }
-
     /** Records the time from a slice to its publication. An outlier counts little. */
     void recordExecution(long durationNanos) {
         long sampleNanos = Math.min(durationNanos, 4 * MAX_LOAD_INTERVAL_NANOS);
@@ -68,8 +59,17 @@ final class TickPolicy {
         return Math.max(messageCount * messageIntervalNanos, loadIntervalNanos);
     }
 
-    /** Returns the wait after results whose sender or receiver handles messageCount such messages in a round. */
-    long getResultIntervalNanos(int messageCount) {
+    /** Returns the wait after results to gatewayCount gateways, each of which hears from every relay. */
+    long getGatewayIntervalNanos(int gatewayCount) {
+        return getResultIntervalNanos(Math.max(gatewayCount, relayCount));
+    }
+
+    /** Returns the wait between a root and a leaf. In a round, the root sends and receives a message for each leaf. */
+    long getTreeIntervalNanos() {
+        return getResultIntervalNanos(2 * (relayCount / ClusterConfig.ZONE_COUNT - 1));
+    }
+
+    private long getResultIntervalNanos(int messageCount) {
         return Math.max(
                 Math.max(MIN_RESULT_INTERVAL_NANOS, messageCount * messageIntervalNanos), loadIntervalNanos * 2 / 3);
     }

@@ -28,6 +28,9 @@ sealed interface TreeRole permits RootRole, LeafRole {
     /** Returns whether the zone's root is deciding, as far as this relay knows. */
     boolean hasLiveRoot(long nowNanos);
 
+    /** Returns a position above which this relay and its root have kept every read that they were sent. */
+    long getEvictedPosition();
+
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(boolean followsLog, long nowNanos);
 

@@ -147,7 +147,9 @@ final class FeedClient {
     void publish(Replica replica) {
         LedgerEngine engine = replica.engine;
         for (RelayConnection relay : subscribers) {
-            restartsPublication |= replica.repair.needsRepublication(relay.windowStart);
+            // A relay that is merely overloaded still has the reads, and a republication would add to its load.
+            restartsPublication |= replica.repair.needsRepublication(relay.evictedPosition)
+                    && engine.getDecidedPosition() < relay.evictedPosition;
         }
         subscribers.removeIf(relay -> !relay.isAttached(ledger));
 

@@ -20,6 +20,9 @@ final class RelayConnection {
 
     long windowStart;
 
+    /** The relay and its root have kept the reads of all undecided operations above this position. */
+    long evictedPosition;
+
     /** When the relay was last heard, on this link or an earlier one, or else when the first link was opened. */
     long silentSinceNanos;
 
@@ -46,6 +49,7 @@ final class RelayConnection {
         }
         liveUntilNanos = body.readBoolean() ? nowNanos + silenceTimeoutNanos : 0;
         windowStart = body.readVarint();
+        evictedPosition = body.readVarint();
         silentSinceNanos = nowNanos;
     }
 

@@ -10,7 +10,7 @@ public final class FeedProtocol {
     /** The subject of a section that concerns no replica. */
     public static final int NO_SUBJECT = 0;
 
-    /** Feed: whether the relay is live, then the varint start of its window. Root to leaf: only the first. */
+    /** Feed: whether the relay is live, the varint start of its window, and its varint evicted position. Root to leaf: the first and the last. */
     public static final int STATUS = 0;
 
     /** Feed: a {@link Slice}. */
