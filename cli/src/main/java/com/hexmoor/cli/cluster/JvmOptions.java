@@ -17,6 +17,9 @@ final class JvmOptions {
     /** A sequencer, relay or gateway counts like a replica with this share of all traffic. */
     private static final double INFRASTRUCTURE_WEIGHT = 0.2;
 
+    /** A relay on a ledger machine counts like this fraction of the machine's other nodes. */
+    private static final double RELAY_WEIGHT_FRACTION = 0.25;
+
     private static final double IDLE_REPLICA_WEIGHT = 0.015;
 
     private final ClusterConfig cluster;
@@ -73,7 +76,10 @@ final class JvmOptions {
                     reservesHeap ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
         }
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
-        long youngMebibytes = Math.clamp(heapMebibytes / 16, 16, 256);
+        // A relay's backlog is short-lived objects, which each collection copies, so its collections must be rare.
+        long youngMebibytes = node.role() == Role.RELAY && reservesHeap
+                ? Math.clamp(heapMebibytes / 5, 16, 400)
+                : Math.clamp(heapMebibytes / 16, 16, 256);
         return List.of(
                 "-XX:+UseSerialGC",
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
@@ -99,12 +105,31 @@ final class JvmOptions {
     }
 
     private int selectCoreCount(NodeConfig node, double share) {
-        int minCount = !node.role().hostsReplicas() && coreCount >= 16 ? 2 : 1;
+        int minCount = !node.role().hostsReplicas() && coreCount >= (isRelayOnLedgerHost(node) ? 4 : 16) ? 2 : 1;
         return Math.max(minCount, (int) Math.round(coreCount * share));
     }
 
     private double estimateWeight(NodeConfig node) {
+        if (isRelayOnLedgerHost(node)) {
+            return RELAY_WEIGHT_FRACTION
+                    * findOtherNodesOnHost(node).stream()
+                            .mapToDouble(this::estimateWeight)
+                            .sum();
+        }
         return node.role().hostsReplicas() ? IDLE_REPLICA_WEIGHT + estimateLedgerShare(node) : INFRASTRUCTURE_WEIGHT;
+    }
+
+    private boolean isRelayOnLedgerHost(NodeConfig node) {
+        List<NodeConfig> others = findOtherNodesOnHost(node);
+        return node.role() == Role.RELAY
+                && !others.isEmpty()
+                && others.stream().allMatch(other -> other.role().hostsReplicas());
+    }
+
+    private List<NodeConfig> findOtherNodesOnHost(NodeConfig node) {
+        return cluster.findActiveNodes().stream()
+                .filter(other -> other.index() != node.index() && other.host().equals(node.host()))
+                .toList();
     }
 
     /** A node that starts without replicas may receive the busiest ledger while it runs. */

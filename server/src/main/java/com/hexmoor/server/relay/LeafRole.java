@@ -61,7 +61,9 @@ final class LeafRole implements TreeRole {
         SectionWriter.decodeSections(message, (kind, subject, body) -> {
             switch (kind) {
                 case FeedProtocol.STATUS -> {
-                    rootLiveUntilNanos = body.readBoolean() ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster()) : 0;
+                    rootLiveUntilNanos = body.readBoolean()
+                            ? nowNanos + FeedProtocol.getSilenceTimeoutNanos(runtime.getCluster())
+                            : 0;
                     rootEvictedPosition = body.readVarint();
                 }
                 case FeedProtocol.SET_PUBLISHING -> isRestartRequested = true;

@@ -76,7 +76,8 @@ final class LedgerPeer {
         }
         output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
                 .writeBoolean(live)
-                .writeVarint(Math.max(window.getStartPosition(), servedSincePosition)).writeVarint(Math.max(evictedPosition, servedSincePosition));
+                .writeVarint(Math.max(window.getStartPosition(), servedSincePosition))
+                .writeVarint(Math.max(evictedPosition, servedSincePosition));
         output.flush();
         sentNanos = nowNanos;
         sentLive = live;

@@ -29,6 +29,7 @@ final class OperationTable {
 
     /** The operations outside the window. */
     private final Long2ObjectHashMap<PendingOperation> expiredOperations = new Long2ObjectHashMap<>();
+
     private long floorPosition;
     private long headPosition;
     private int operationCount;

@@ -1,6 +1,5 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.runtime.Link;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
@@ -91,7 +90,11 @@ final class PendingOperation extends ReadSet {
 
     /** Reads from each cache line of the operation, its arrays and its newest link. */
     long loadLines() {
-        return getShape() + tightestRead + (firstLink == null ? 0 : firstLink.delta) + ledgers.length + (rankMasks == null ? 0 : rankMasks[rankMasks.length - 1]);
+        return getShape()
+                + tightestRead
+                + (firstLink == null ? 0 : firstLink.delta)
+                + ledgers.length
+                + (rankMasks == null ? 0 : rankMasks[rankMasks.length - 1]);
     }
 
     /** Notes that ledger has published reads. */

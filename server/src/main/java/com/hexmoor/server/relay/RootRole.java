@@ -181,7 +181,10 @@ final class RootRole implements TreeRole {
             return dueNanos;
         }
         for (Leaf leaf : leaves) {
-            leaf.output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT).writeBoolean(followsLog).writeVarint(getEvictedPosition());
+            leaf.output
+                    .addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
+                    .writeBoolean(followsLog)
+                    .writeVarint(getEvictedPosition());
             sendResults(leaf.output, results);
         }
         LinkQueues.enforceLimit(leaves, leaf -> leaf.link, limits.queuedBytes() / 2);
