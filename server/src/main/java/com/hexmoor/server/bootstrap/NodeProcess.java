@@ -288,7 +288,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     @Override
     public BackgroundQueue createBackgroundQueue(String name) {
-        return new ThreadedBackgroundQueue(name, loop, onFatalError);
+        // No fresh transfer waits for a replica's background work, but every one for its node thread.
+return new ThreadedBackgroundQueue(name, !getSelf().role().hostsReplicas(), loop, onFatalError);
     }
 
     @Override

@@ -23,7 +23,12 @@ public final class ThreadedBackgroundQueue implements BackgroundQueue {
     private record Task(Runnable action, Runnable onCompleted) {}
 
     public ThreadedBackgroundQueue(String name, NodeLoop loop, Consumer<Throwable> onFatalError) {
-        this(createWorker(name), loop::post, onFatalError);
+this(name, true, loop, onFatalError);
+}
+
+/** mayPreempt says whether a new task may take the core of the thread that submits it. */
+public ThreadedBackgroundQueue(String name, boolean mayPreempt, NodeLoop loop, Consumer<Throwable> onFatalError) {
+this(createWorker(name, mayPreempt), loop::post, onFatalError);
     }
 
     /** worker must run one task at a time, in any order. */
@@ -49,14 +54,19 @@ public final class ThreadedBackgroundQueue implements BackgroundQueue {
         }
     }
 
-    private static Executor createWorker(String name) {
+    private static Executor createWorker(String name, boolean mayPreempt) {
         var executor = new ThreadPoolExecutor(
                 1,
                 1,
                 IDLE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name).daemon().factory());
+                serveTasks -> Thread.ofPlatform().name(name).daemon().unstarted(() -> {
+if (!mayPreempt) {
+BatchScheduling.applyToCurrentThread();
+}
+serveTasks.run();
+}));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }
