@@ -30,7 +30,7 @@ final class InputExecutor {
     /** One for each slice of a call; the first is input. */
     private final List<PlanInput> sliceInputs = new ArrayList<>(List.of(input));
 
-    private final HistoryRecord record = new HistoryRecord();
+    
     private final WorkerSelector selector = new WorkerSelector();
     private final boolean selectsWorkers;
     private final int parallelThreshold;
@@ -64,7 +64,16 @@ final class InputExecutor {
         return lastOperationPosition;
     }
 
-    void restoreCursor(LogCursor restored) {
+    /** Frees the arrays that large inputs left, as far as they exceed about maxSpareBytes. */
+void trimSpare(long maxSpareBytes) {
+long remainingBytes = maxSpareBytes;
+for (PlanInput idle : sliceInputs) {
+remainingBytes -= idle.trimArrays(remainingBytes);
+}
+pipeline.trimPlans(maxSpareBytes);
+}
+
+void restoreCursor(LogCursor restored) {
         cursor = restored;
         markedPosition = cursor.position();
         lastOperationPosition = cursor.position();
@@ -95,7 +104,8 @@ final class InputExecutor {
     void executeRecords(
             byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
         input.reset(bytes, inHistory, repairNanos);
-        LogCursor end = cursor;
+        var record = new HistoryRecord();
+LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
             next = record.parse(bytes, start);
             if (record.position <= cursor.position()) {

@@ -277,9 +277,9 @@ public final class LedgerEngine {
         graph.drain();
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
-            graph.trimSpare(runtime.getMemoryBytes()
-                    / 64
-                    / Math.max(1, runtime.getSelf().ledgers().size()));
+            long maxSpareBytes = runtime.getMemoryBytes() / 128 / Math.max(1, runtime.getSelf().ledgers().size());
+graph.trimSpare(maxSpareBytes);
+inputs.trimSpare(maxSpareBytes);
         }
         return Math.min(deadline, captures.doWork(nowNanos));
     }

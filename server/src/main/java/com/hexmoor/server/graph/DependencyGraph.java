@@ -54,7 +54,7 @@ public final class DependencyGraph {
 
     private final DecisionTable decisions = new DecisionTable();
     private final OperationLog log = decisions.log;
-    private final ByteReader readsReader = new ByteReader();
+    
     private final Bounds rescanBounds = new Bounds();
 
     private int[] readyIds = new int[16];
@@ -166,7 +166,7 @@ public final class DependencyGraph {
 
     /** Adds the body of a reads record. Repeated reads, from any replica, change nothing. */
     public void addRemoteReads(Decision decision, byte[] bytes, int offset, int length) {
-        decision.addReads(readsReader.wrap(bytes, offset, length));
+        decision.addReads(new ByteReader(bytes).wrap(bytes, offset, length));
         if (decision.hasEntries() || decision.needsUpdate()) {
             markReady(decision);
         }

@@ -22,9 +22,7 @@ public final class ThreadedBackgroundQueue implements BackgroundQueue {
 
     private record Task(Runnable action, Runnable onCompleted) {}
 
-    public ThreadedBackgroundQueue(String name, NodeLoop loop, Consumer<Throwable> onFatalError) {
-this(name, true, loop, onFatalError);
-}
+    
 
 /** mayPreempt says whether a new task may take the core of the thread that submits it. */
 public ThreadedBackgroundQueue(String name, boolean mayPreempt, NodeLoop loop, Consumer<Throwable> onFatalError) {

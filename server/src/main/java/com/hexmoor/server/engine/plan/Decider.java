@@ -22,7 +22,7 @@ public final class Decider {
 
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
-    private final ByteReader reader = new ByteReader();
+    
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
     public Decider(DependencyGraph graph, OutcomeRecorder recorder, History history) {
@@ -77,7 +77,8 @@ public final class Decider {
         long tightestRead = plan.findTightestRead(operation);
         boolean passed = !plan.isExpired(operation) && tightestRead >= 0;
         if (plan.isMultiLedger(operation)) {
-            plan.wrapPayload(operation, reader).readVarint();
+            ByteReader reader = plan.wrapPayload(operation, new ByteReader());
+reader.readVarint();
             decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
         } else if (!passed) {
             graph.addOwnRead(decision, Rank.SHAPE, plan.getShape(operation));

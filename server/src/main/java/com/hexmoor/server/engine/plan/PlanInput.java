@@ -5,7 +5,8 @@ import java.util.Arrays;
 
 /** The undecoded operations of one input. */
 public final class PlanInput extends Padded {
-    private static final byte[] NO_BYTES = {};
+    private static final long BYTES_PER_OPERATION = 3 * Long.BYTES + 3 * Integer.BYTES;
+private static final byte[] NO_BYTES = {};
 
     public byte[] bytes = NO_BYTES;
 
@@ -39,7 +40,7 @@ public final class PlanInput extends Padded {
     public void addOperation(
             long position, long timeMillis, long historySlot, int knownOutcome, int offset, int length) {
         if (count == positions.length) {
-            growArrays(Math.max(8, 2 * count));
+            resizeArrays(Math.max(8, 2 * count));
         }
         positions[count] = position;
         timesMillis[count] = timeMillis;
@@ -49,7 +50,15 @@ public final class PlanInput extends Padded {
         payloadLengths[count++] = length;
     }
 
-    private void growArrays(int capacity) {
+    /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */
+public long trimArrays(long maxBytes) {
+if (positions.length * BYTES_PER_OPERATION > maxBytes) {
+resizeArrays(0);
+}
+return positions.length * BYTES_PER_OPERATION;
+}
+
+private void resizeArrays(int capacity) {
         positions = Arrays.copyOf(positions, capacity);
         timesMillis = Arrays.copyOf(timesMillis, capacity);
         historySlots = Arrays.copyOf(historySlots, capacity);

@@ -1,5 +1,6 @@
 package com.hexmoor.server.engine.plan;
 
+import java.util.Arrays;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class PlanPipeline {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
     private static final int MAX_PLAN_OPERATIONS = 128;
-    /** How many plans the workers may be ahead. */
+    
+private static final int TYPICAL_PLAN_BYTES = 32 << 10;
+/** How many plans the workers may be ahead. */
     private static final int RING_PLANS = 16;
     /** Preparing takes about as long as running, so further workers would only wait. */
     private static final int MAX_PREPARING_WORKERS = 2;
@@ -87,7 +90,12 @@ public final class PlanPipeline {
         workers.runAll(Math.min(workers.getWorkerCount(), 1 + MAX_PREPARING_WORKERS), new Job(steps)::runTask);
     }
 
-    private Plan getPlan(int planNumber) {
+    /** Frees the plans that only workers need, as far as they exceed about maxBytes. */
+public void trimPlans(long maxBytes) {
+Arrays.fill(ring, Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, 1, RING_PLANS), RING_PLANS, null);
+}
+
+private Plan getPlan(int planNumber) {
         Plan plan = ring[planNumber % RING_PLANS];
         if (plan == null) {
             plan = createPlan.get();

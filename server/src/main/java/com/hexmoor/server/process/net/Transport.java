@@ -68,7 +68,7 @@ public final class Transport {
         tls = TlsContexts.load(files, cluster, self);
         addresses = new AddressBook(files.getClusterFile(), cluster, log);
         throttle = new InboundThrottle(settings.getLong(
-                "inbound_buffer_bytes", Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16)));
+                "inbound_buffer_bytes", Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32)));
         timeoutTicks = Math.max(3, settings.getLong("link_timeout_millis", 5000) / LinkHandler.TICK_MILLIS);
         loop = new NodeLoop(onFatalError);
         ioThreads = ioThreadCount == 0

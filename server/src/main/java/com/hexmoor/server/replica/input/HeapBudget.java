@@ -11,8 +11,10 @@ import org.agrona.collections.Int2ObjectHashMap;
  * sequenced operation is executed again after every restart, so what does not fit must wait or be refused beforehand.
  */
 public final class HeapBudget {
-    /** Connections, messages in transit and each replica's fixed structures. */
+    /** Classes, connections, and messages and files in transit. */
     private static final long BASE_BYTES = 48 << 20;
+/** A replica's fixed structures, and the minimums of its limits. */
+private static final long REPLICA_BASE_BYTES = 640 << 10;
 
     private static final long MIN_USABLE_BYTES = 1 << 20;
     private static final long MIN_GRAPH_BYTES = 8 << 20;
@@ -37,8 +39,9 @@ public final class HeapBudget {
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
-        usableBytes = Math.max(
-                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(BASE_BYTES, runtime.getMemoryBytes() / 2));
+        long baseBytes = BASE_BYTES + REPLICA_BASE_BYTES * runtime.getSelf().ledgers().size();
+usableBytes = Math.max(
+                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(baseBytes, runtime.getMemoryBytes() * 3 / 4));
         idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
     }
@@ -104,8 +107,8 @@ public final class HeapBudget {
         }
 
         long getMaxUnwrittenBytes() {
-            // A history starts a write only at 384 KiB, so a lower limit would wait for its next sync.
-            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 512 << 10, 256 << 20);
+            
+            return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
         }
 
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * </pre>
  */
 final class HistoryTail {
-    private static final int BLOCKS_PER_WRITE = 16;
+    private static final int MAX_BLOCKS_PER_WRITE = 16;
     private static final int MAX_MARK_INTERVAL_BYTES = 32 << 10;
 
     /** Each mark in memory lengthens the interval by this, which keeps their number near 1,500. */
@@ -46,6 +46,9 @@ final class HistoryTail {
     private final SegmentStore store;
     private final HistoryTasks tasks;
     private final SegmentWriter writer;
+/** The blocks of one write take at most a fifth of the memory for held blocks. */
+private final int blocksPerWrite;
+
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue syncQueue;
 
@@ -87,7 +90,8 @@ final class HistoryTail {
             segmentBytes = frames.getFirst().readVarint();
         }
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
-        blocks = new RecentBlocks(segmentBytes, memoryBytes);
+        blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);
+blocks = new RecentBlocks(segmentBytes, memoryBytes);
         writer = new SegmentWriter(store, segmentBytes);
         var blocksByFirstPosition = new TreeMap<Long, byte[]>();
         frames.forEach(frame -> restoreFrame(frame, blocksByFirstPosition));
@@ -169,7 +173,7 @@ final class HistoryTail {
     /** Starts due writes and syncs, and returns when to call again. */
     long doWork(long nowNanos) {
         blocks.takeWritableBlocks(mark.position(), writableBlocks);
-        if (writableBlocks.size() >= BLOCKS_PER_WRITE) {
+        if (writableBlocks.size() >= blocksPerWrite) {
             startWrite(() -> {}, () -> {});
         }
         if (isDirty && !isSyncing && nowNanos >= nextSyncNanos) {

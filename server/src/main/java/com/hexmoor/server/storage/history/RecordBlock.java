@@ -156,7 +156,12 @@ final class RecordBlock {
         return encoded;
     }
 
-    static long decodeFirstPosition(byte[] bytes) {
+    /** Drops the cached encoding. */
+void releaseEncoding() {
+encoded = null;
+}
+
+static long decodeFirstPosition(byte[] bytes) {
         var in = new ByteReader(bytes);
         in.readVarint();
         return in.readVarint();
