@@ -30,7 +30,6 @@ final class InputExecutor {
     /** One for each slice of a call; the first is input. */
     private final List<PlanInput> sliceInputs = new ArrayList<>(List.of(input));
 
-    
     private final WorkerSelector selector = new WorkerSelector();
     private final boolean selectsWorkers;
     private final int parallelThreshold;
@@ -65,15 +64,15 @@ final class InputExecutor {
     }
 
     /** Frees the arrays that large inputs left, as far as they exceed about maxSpareBytes. */
-void trimSpare(long maxSpareBytes) {
-long remainingBytes = maxSpareBytes;
-for (PlanInput idle : sliceInputs) {
-remainingBytes -= idle.trimArrays(remainingBytes);
-}
-pipeline.trimPlans(maxSpareBytes);
-}
+    void trimSpare(long maxSpareBytes) {
+        long remainingBytes = maxSpareBytes;
+        for (PlanInput idle : sliceInputs) {
+            remainingBytes -= idle.trimArrays(remainingBytes);
+        }
+        pipeline.trimPlans(maxSpareBytes);
+    }
 
-void restoreCursor(LogCursor restored) {
+    void restoreCursor(LogCursor restored) {
         cursor = restored;
         markedPosition = cursor.position();
         lastOperationPosition = cursor.position();
@@ -105,7 +104,7 @@ void restoreCursor(LogCursor restored) {
             byte[] bytes, int offset, int length, boolean inHistory, long repairNanos, boolean mayUseWorkers) {
         input.reset(bytes, inHistory, repairNanos);
         var record = new HistoryRecord();
-LogCursor end = cursor;
+        LogCursor end = cursor;
         for (int start = offset, next; start < offset + length; start = next) {
             next = record.parse(bytes, start);
             if (record.position <= cursor.position()) {

@@ -277,9 +277,11 @@ public final class LedgerEngine {
         graph.drain();
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
-            long maxSpareBytes = runtime.getMemoryBytes() / 128 / Math.max(1, runtime.getSelf().ledgers().size());
-graph.trimSpare(maxSpareBytes);
-inputs.trimSpare(maxSpareBytes);
+            long maxSpareBytes = runtime.getMemoryBytes()
+                    / 128
+                    / Math.max(1, runtime.getSelf().ledgers().size());
+            graph.trimSpare(maxSpareBytes);
+            inputs.trimSpare(maxSpareBytes);
         }
         return Math.min(deadline, captures.doWork(nowNanos));
     }

@@ -54,7 +54,7 @@ public final class DependencyGraph {
 
     private final DecisionTable decisions = new DecisionTable();
     private final OperationLog log = decisions.log;
-    
+
     private final Bounds rescanBounds = new Bounds();
 
     private int[] readyIds = new int[16];

@@ -134,15 +134,15 @@ public final class PendingSums extends Padded {
     }
 
     void trimSpare(long maxSpareBytes) {
-if ((records.length - 3L * STRIDE * tags.getUsedCount()) * Long.BYTES > maxSpareBytes) {
-records = Arrays.copyOf(records, Math.min(records.length, STRIDE * tags.compactRing()));
-}
-if (decidedCount == 0 && (long) decidedLegs.length * Long.BYTES > maxSpareBytes) {
-decidedLegs = new long[32];
-}
-}
+        if ((records.length - 3L * STRIDE * tags.getUsedCount()) * Long.BYTES > maxSpareBytes) {
+            records = Arrays.copyOf(records, Math.min(records.length, STRIDE * tags.compactRing()));
+        }
+        if (decidedCount == 0 && (long) decidedLegs.length * Long.BYTES > maxSpareBytes) {
+            decidedLegs = new long[32];
+        }
+    }
 
-/** Visits the accounts that have a tag. */
+    /** Visits the accounts that have a tag. */
     public void visitAccounts(LongConsumer visitor) {
         for (int offset = 0; offset < records.length; offset += STRIDE) {
             if (records[offset + STATE] != 0) {

@@ -63,9 +63,9 @@ public final class QueuePool extends Padded {
     void trimSpare(long maxSpareBytes) {
         queues = RecordArrays.trimSpare(queues, queueIds, maxSpareBytes / QUEUE_BYTES);
         entries = RecordArrays.trimSpare(entries, entryIds, maxSpareBytes / ENTRY_BYTES);
-if (sums != null) {
-sums.trimSpare(maxSpareBytes);
-}
+        if (sums != null) {
+            sums.trimSpare(maxSpareBytes);
+        }
     }
 
     AccountQueue getQueue(int id) {

@@ -22,11 +22,9 @@ public final class ThreadedBackgroundQueue implements BackgroundQueue {
 
     private record Task(Runnable action, Runnable onCompleted) {}
 
-    
-
-/** mayPreempt says whether a new task may take the core of the thread that submits it. */
-public ThreadedBackgroundQueue(String name, boolean mayPreempt, NodeLoop loop, Consumer<Throwable> onFatalError) {
-this(createWorker(name, mayPreempt), loop::post, onFatalError);
+    /** mayPreempt says whether a new task may take the core of the thread that submits it. */
+    public ThreadedBackgroundQueue(String name, boolean mayPreempt, NodeLoop loop, Consumer<Throwable> onFatalError) {
+        this(createWorker(name, mayPreempt), loop::post, onFatalError);
     }
 
     /** worker must run one task at a time, in any order. */
@@ -60,11 +58,11 @@ this(createWorker(name, mayPreempt), loop::post, onFatalError);
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 serveTasks -> Thread.ofPlatform().name(name).daemon().unstarted(() -> {
-if (!mayPreempt) {
-BatchScheduling.applyToCurrentThread();
-}
-serveTasks.run();
-}));
+                    if (!mayPreempt) {
+                        BatchScheduling.applyToCurrentThread();
+                    }
+                    serveTasks.run();
+                }));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -22,7 +22,7 @@ public final class Decider {
 
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
-    
+
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
     public Decider(DependencyGraph graph, OutcomeRecorder recorder, History history) {
@@ -78,7 +78,7 @@ public final class Decider {
         boolean passed = !plan.isExpired(operation) && tightestRead >= 0;
         if (plan.isMultiLedger(operation)) {
             ByteReader reader = plan.wrapPayload(operation, new ByteReader());
-reader.readVarint();
+            reader.readVarint();
             decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
         } else if (!passed) {
             graph.addOwnRead(decision, Rank.SHAPE, plan.getShape(operation));

@@ -6,7 +6,7 @@ import java.util.Arrays;
 /** The undecoded operations of one input. */
 public final class PlanInput extends Padded {
     private static final long BYTES_PER_OPERATION = 3 * Long.BYTES + 3 * Integer.BYTES;
-private static final byte[] NO_BYTES = {};
+    private static final byte[] NO_BYTES = {};
 
     public byte[] bytes = NO_BYTES;
 
@@ -51,14 +51,14 @@ private static final byte[] NO_BYTES = {};
     }
 
     /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */
-public long trimArrays(long maxBytes) {
-if (positions.length * BYTES_PER_OPERATION > maxBytes) {
-resizeArrays(0);
-}
-return positions.length * BYTES_PER_OPERATION;
-}
+    public long trimArrays(long maxBytes) {
+        if (positions.length * BYTES_PER_OPERATION > maxBytes) {
+            resizeArrays(0);
+        }
+        return positions.length * BYTES_PER_OPERATION;
+    }
 
-private void resizeArrays(int capacity) {
+    private void resizeArrays(int capacity) {
         positions = Arrays.copyOf(positions, capacity);
         timesMillis = Arrays.copyOf(timesMillis, capacity);
         historySlots = Arrays.copyOf(historySlots, capacity);

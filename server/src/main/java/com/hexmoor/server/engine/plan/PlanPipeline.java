@@ -1,10 +1,10 @@
 package com.hexmoor.server.engine.plan;
 
-import java.util.Arrays;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class PlanPipeline {
     /** Small enough that a plan and the cache lines that it prefetches stay in the first-level cache or near it. */
     private static final int MAX_PLAN_OPERATIONS = 128;
-    
-private static final int TYPICAL_PLAN_BYTES = 32 << 10;
-/** How many plans the workers may be ahead. */
+
+    private static final int TYPICAL_PLAN_BYTES = 32 << 10;
+    /** How many plans the workers may be ahead. */
     private static final int RING_PLANS = 16;
     /** Preparing takes about as long as running, so further workers would only wait. */
     private static final int MAX_PREPARING_WORKERS = 2;
@@ -91,11 +91,11 @@ private static final int TYPICAL_PLAN_BYTES = 32 << 10;
     }
 
     /** Frees the plans that only workers need, as far as they exceed about maxBytes. */
-public void trimPlans(long maxBytes) {
-Arrays.fill(ring, Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, 1, RING_PLANS), RING_PLANS, null);
-}
+    public void trimPlans(long maxBytes) {
+        Arrays.fill(ring, Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, 1, RING_PLANS), RING_PLANS, null);
+    }
 
-private Plan getPlan(int planNumber) {
+    private Plan getPlan(int planNumber) {
         Plan plan = ring[planNumber % RING_PLANS];
         if (plan == null) {
             plan = createPlan.get();
@@ -136,7 +136,7 @@ private Plan getPlan(int planNumber) {
                 if (task == 0) {
                     runPlans();
                 } else {
-                    preparePlans();
+                    preparePlans(task == 1);
                 }
             } catch (RuntimeException | Error failure) {
                 hasFailed = true;
@@ -178,12 +178,13 @@ private Plan getPlan(int planNumber) {
             return true;
         }
 
-        private void preparePlans() {
+        /** A full ring shows that one worker is enough, so only the first waits for space. */
+        private void preparePlans(boolean waitsForSpace) {
             int planCount = countPlans();
             while (true) {
                 int planNumber = takenCount.get();
                 if (planNumber >= planCount
-                        || (planNumber >= RING_PLANS && !hasRunningStarted)
+                        || (planNumber >= runCount + RING_PLANS && !(waitsForSpace && hasRunningStarted))
                         || !waitUntil(() -> planNumber < runCount + RING_PLANS)) {
                     return;
                 }

@@ -13,8 +13,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class HeapBudget {
     /** Classes, connections, and messages and files in transit. */
     private static final long BASE_BYTES = 48 << 20;
-/** A replica's fixed structures, and the minimums of its limits. */
-private static final long REPLICA_BASE_BYTES = 640 << 10;
+    /** A replica's fixed structures, and the minimums of its limits. */
+    private static final long REPLICA_BASE_BYTES = 640 << 10;
 
     private static final long MIN_USABLE_BYTES = 1 << 20;
     private static final long MIN_GRAPH_BYTES = 8 << 20;
@@ -39,8 +39,9 @@ private static final long REPLICA_BASE_BYTES = 640 << 10;
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
-        long baseBytes = BASE_BYTES + REPLICA_BASE_BYTES * runtime.getSelf().ledgers().size();
-usableBytes = Math.max(
+        long baseBytes =
+                BASE_BYTES + REPLICA_BASE_BYTES * runtime.getSelf().ledgers().size();
+        usableBytes = Math.max(
                 MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(baseBytes, runtime.getMemoryBytes() * 3 / 4));
         idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
@@ -107,7 +108,7 @@ usableBytes = Math.max(
         }
 
         long getMaxUnwrittenBytes() {
-            
+
             return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
         }
 

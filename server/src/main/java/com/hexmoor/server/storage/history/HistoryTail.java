@@ -46,8 +46,8 @@ final class HistoryTail {
     private final SegmentStore store;
     private final HistoryTasks tasks;
     private final SegmentWriter writer;
-/** The blocks of one write take at most a fifth of the memory for held blocks. */
-private final int blocksPerWrite;
+    /** The blocks of one write take at most a fifth of the memory for held blocks. */
+    private final int blocksPerWrite;
 
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue syncQueue;
@@ -91,7 +91,7 @@ private final int blocksPerWrite;
         }
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);
-blocks = new RecentBlocks(segmentBytes, memoryBytes);
+        blocks = new RecentBlocks(segmentBytes, memoryBytes);
         writer = new SegmentWriter(store, segmentBytes);
         var blocksByFirstPosition = new TreeMap<Long, byte[]>();
         frames.forEach(frame -> restoreFrame(frame, blocksByFirstPosition));

@@ -122,9 +122,9 @@ final class RecentBlocks {
     /** Reports that the next blockCount taken blocks can be read from the files. */
     void markWritten(int blockCount) {
         // An encoding that stayed with its block would survive the next young collection.
-for (int remaining = blockCount; remaining > 0; remaining--) {
-getBlock(writtenSequence++).releaseEncoding();
-}
+        for (int remaining = blockCount; remaining > 0; remaining--) {
+            getBlock(writtenSequence++).releaseEncoding();
+        }
         for (; writtenSequence - firstSequence > maxHeldCount / 2; firstSequence++) {
             if (freeBlocks.size() < maxHeldCount / 4) {
                 freeBlocks.push(getBlock(firstSequence));

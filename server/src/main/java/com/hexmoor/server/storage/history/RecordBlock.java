@@ -157,11 +157,11 @@ final class RecordBlock {
     }
 
     /** Drops the cached encoding. */
-void releaseEncoding() {
-encoded = null;
-}
+    void releaseEncoding() {
+        encoded = null;
+    }
 
-static long decodeFirstPosition(byte[] bytes) {
+    static long decodeFirstPosition(byte[] bytes) {
         var in = new ByteReader(bytes);
         in.readVarint();
         return in.readVarint();

@@ -10,7 +10,7 @@ final class SegmentOutput {
     private static final int BUFFER_BYTES = 128 << 10;
 
     private final Segment segment;
-    
+
     private long bufferOffset;
 
     SegmentOutput(Segment segment) {
@@ -21,9 +21,11 @@ final class SegmentOutput {
     /** Appends blocks. They enter the index only once they are in the file, because readers share the index. */
     void appendBlocks(List<RecordBlock.Encoded> blocks) {
         // A buffer that outlived the call would stay at its largest size in each of a node's replicas.
-long byteCount = blocks.stream().mapToLong(block -> ChecksummedBlock.HEADER_BYTES + block.bytes().length).sum();
-var buffer = new ByteWriter((int) Math.min(byteCount, BUFFER_BYTES + BUFFER_BYTES / 4) + Long.BYTES);
-for (int start = 0, end = 0; start < blocks.size(); start = end) {
+        long byteCount = blocks.stream()
+                .mapToLong(block -> ChecksummedBlock.HEADER_BYTES + block.bytes().length)
+                .sum();
+        var buffer = new ByteWriter((int) Math.min(byteCount, BUFFER_BYTES + BUFFER_BYTES / 4) + Long.BYTES);
+        for (int start = 0, end = 0; start < blocks.size(); start = end) {
             for (; end < blocks.size() && buffer.getLength() < BUFFER_BYTES; end++) {
                 byte[] bytes = blocks.get(end).bytes();
                 addBlock(buffer, out -> out.writeBytes(bytes, 0, bytes.length));
@@ -40,7 +42,7 @@ for (int start = 0, end = 0; start < blocks.size(); start = end) {
     /** Completes the file with its index and footer. */
     void appendFooter(SegmentRange range, boolean isDecided) {
         var buffer = new ByteWriter();
-var footer = new SegmentFooter(range, bufferOffset, isDecided);
+        var footer = new SegmentFooter(range, bufferOffset, isDecided);
         addBlock(buffer, out -> segment.index().encode(0, out));
         addBlock(buffer, footer::encode);
         writeBuffer(buffer);

@@ -21,8 +21,8 @@ final class ColdChecks {
     private final Map<IdKey, ColdCheck> leaders = new HashMap<>();
     /** Only the node thread may queue a check, and claims may run on a worker. */
     private final List<ColdCheck> added = new ArrayList<>();
-    /** A one-word Bloom filter of the leaders, which are usually few. */
-    private long leaderBits;
+    /** The number of leaders by the low bits of their hashes, which spares nearly every claim a lookup. */
+    private final int[] leaderCounts = new int[1024];
 
     private @Nullable ColdCheck oldest;
     private @Nullable ColdCheck newest;
@@ -57,7 +57,7 @@ final class ColdChecks {
 
     /** Returns whether an operation's search for this key is unfinished. */
     boolean hasLeader(long hash, long space, long high, long low) {
-        return (leaderBits >>> hash & 1) != 0 && leaders.containsKey(new IdKey(hash, space, high, low));
+        return leaderCounts[getCountIndex(hash)] > 0 && leaders.containsKey(new IdKey(hash, space, high, low));
     }
 
     /** Operations with one key must be added in their order. */
@@ -70,7 +70,7 @@ final class ColdChecks {
         } else if (leader != null) {
             leader.addFollower(check);
         }
-        leaderBits |= mayLead ? 1L << check.key.hash() : 0;
+        leaderCounts[getCountIndex(check.key.hash())] += mayLead && leader == null ? 1 : 0;
         added.add(check);
         unfinishedCount++;
     }
@@ -141,8 +141,7 @@ final class ColdChecks {
     private void deliverResult(ColdCheck check, IdCheckListener listener) {
         unlink(check);
         unfinishedCount--;
-        leaders.remove(check.key, check);
-        leaderBits = leaders.isEmpty() ? 0 : leaderBits;
+        leaderCounts[getCountIndex(check.key.hash())] -= leaders.remove(check.key, check) ? 1 : 0;
         IdRecords.Original original = check.original;
         if (original == null) {
             claimId.accept(check.key, check.position);
@@ -185,5 +184,9 @@ final class ColdChecks {
         // A finished check in the old generation would keep all later ones alive.
         check.older = null;
         check.newer = null;
+    }
+
+    private int getCountIndex(long hash) {
+        return (int) hash & (leaderCounts.length - 1);
     }
 }
