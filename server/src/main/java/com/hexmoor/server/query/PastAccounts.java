@@ -8,11 +8,15 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.history.SegmentRange;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -117,5 +121,34 @@ final class PastAccounts {
             // The summaries give the same balance, more slowly.
             return query.cursor();
         }
+    }
+
+    /** Visits the opening balances in (afterPosition, throughPosition]. A summary saves reading the other blocks. */
+    private static void visitOpenings(
+            HistoryScanner scanner, long afterPosition, long throughPosition, LongConsumer visitor) {
+        BiConsumer<HistoryRecord, Operation> filter = (_, operation) -> {
+            if (operation.type == Operation.OPEN_ACCOUNT) {
+                visitor.accept(operation.openingBalance);
+            }
+        };
+        long position = afterPosition;
+        while (position < Math.min(throughPosition, scanner.getSealedPosition())) {
+            SegmentRange range = scanner.findSealedSegment(position + 1);
+            long endPosition = Math.min(throughPosition, range.lastPosition());
+            SegmentSummary.Postings postings = SegmentSummary.readPostings(scanner, range, SegmentSummary.OPENINGS);
+            if (postings == null) {
+                UndoLog.visitAppliedOperations(scanner, position, endPosition, filter);
+            }
+            for (int block = 0; postings != null && postings.blockDeltas().hasRemaining(); ) {
+                block += postings.blockDeltas().readVarintAsInt();
+                UndoLog.visitAppliedOperations(
+                        scanner,
+                        Math.max(position, scanner.getBlockEndPosition(range, block - 1)),
+                        Math.min(endPosition, scanner.getBlockEndPosition(range, block)),
+                        filter);
+            }
+            position = endPosition;
+        }
+        UndoLog.visitAppliedOperations(scanner, position, throughPosition, filter);
     }
 }

@@ -12,14 +12,18 @@ import java.util.stream.Stream;
 public final class QueryQueues {
     private static final int MAX_PAGE_QUEUES = 4;
 
+    // These threads mostly wait, so their working memory limits them, and not the cores.
+    private static final int MAX_ARCHIVE_QUEUES = 4;
+    private static final long HEAP_BYTES_PER_ARCHIVE_QUEUE = 512 << 20;
+
     final BackgroundQueue statementQueue;
     final BackgroundQueue snapshotQueue;
     final QueryPermits statementPermits = new QueryPermits(1);
     final QueryPermits logPermits;
 
     // For queries that read the archive, so that a slow one delays no query of local data.
-    final BackgroundQueue archiveQueue;
-    final QueryPermits archivePermits = new QueryPermits(1);
+    final QueuePool archiveQueues;
+    final QueryPermits archivePermits;
 
     private final List<BackgroundQueue> pageQueues;
     private int pageQueueIndex;
@@ -27,7 +31,10 @@ public final class QueryQueues {
     public QueryQueues(NodeRuntime runtime) {
         statementQueue = runtime.createBackgroundQueue("query-statement");
         snapshotQueue = runtime.createBackgroundQueue("query-snapshot");
-        archiveQueue = runtime.createBackgroundQueue("query-archive");
+        int archiveQueueCount =
+                Math.clamp(runtime.getMemoryBytes() / HEAP_BYTES_PER_ARCHIVE_QUEUE, 1, MAX_ARCHIVE_QUEUES);
+        archiveQueues = new QueuePool(runtime, "query-archive", archiveQueueCount);
+        archivePermits = new QueryPermits(archiveQueueCount);
         pageQueues = Stream.generate(() -> runtime.createBackgroundQueue("query-page"))
                 .limit(Math.min(MAX_PAGE_QUEUES, runtime.getWorkers().getWorkerCount()))
                 .toList();

@@ -190,7 +190,7 @@ public final class ReplicaQueries {
         };
         if (pending.query instanceof Query.Totals) {
             history.scan(
-                    queues.archiveQueue,
+                    queues.archiveQueues.chooseQueue(),
                     scanner -> pending.encodeAnswer(() -> past.computeTotals(scanner, position)),
                     pending::finish,
                     onUnavailable);
@@ -200,7 +200,7 @@ public final class ReplicaQueries {
                 snapshots.serveFromCache(pending, runtime.getNanoTime());
             };
             history.scan(
-                    queues.archiveQueue,
+                    queues.archiveQueues.chooseQueue(),
                     scanner ->
                             Optional.ofNullable(pending.isFinished() ? null : past.computeSnapshot(scanner, position)),
                     snapshot -> snapshot.ifPresent(onComputed),
@@ -245,7 +245,7 @@ public final class ReplicaQueries {
             PendingQuery pending, BackgroundQueue queue, Function<HistoryScanner, Reply> reader) {
         view.getHistory()
                 .scan(
-                        pending.readsArchive ? queues.archiveQueue : queue,
+                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queue,
                         scanner -> pending.encodeAnswer(() -> reader.apply(scanner)),
                         pending::finish,
                         cause -> failUnavailable(pending, cause));

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SegmentSummary {
+    /** A number that no account has, whose entry lists the blocks that open accounts. */
+    static final long OPENINGS = -1;
+
     private static final int BLOCK_BYTES = 16 << 10;
 
     /** Rows are sorted and encoded in runs, which are then merged, so that no array is large enough for the old generation. */
@@ -83,6 +86,7 @@ public final class SegmentSummary {
         }
     }
 
+    private final EntryWriter openings = new EntryWriter();
     private final LongArrayList accounts = new LongArrayList();
     private final IntArrayList blocks = new IntArrayList();
     private final LongArrayList amounts = new LongArrayList();
@@ -90,6 +94,13 @@ public final class SegmentSummary {
             left.account == right.account ? left.runIndex - right.runIndex : Long.compare(left.account, right.account));
 
     private SegmentSummary() {}
+
+    /** Returns null if the segment has no valid summary. */
+    static @Nullable Postings readPostings(HistoryScanner scanner, SegmentRange range, long account) {
+        try (HistorySummaryFile file = scanner.openSummary(range.number())) {
+            return file == null ? null : findPostings(file, account);
+        }
+    }
 
     /** Returns null if file is not a valid summary. */
     static @Nullable Postings findPostings(HistorySummaryFile file, long account) {
@@ -139,6 +150,7 @@ public final class SegmentSummary {
     private void addRows(Operation operation, int ledger, int block) {
         if (operation.type == Operation.OPEN_ACCOUNT) {
             addRow(operation.account, block, operation.openingBalance);
+            openings.addBlock(block);
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             if (operation.legLedgers[leg] == ledger) {
@@ -175,7 +187,8 @@ public final class SegmentSummary {
     }
 
     private void mergeRuns(HistorySummaryFile file) {
-        var directory = new ByteWriter();
+        openings.finishEntry(OPENINGS);
+        var directory = new ByteWriter().writeVarint(OPENINGS).writeVarint(file.appendBlock(openings.out));
         var writer = new EntryWriter();
         while (!runs.isEmpty()) {
             long account = runs.element().account;

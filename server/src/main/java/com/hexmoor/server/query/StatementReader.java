@@ -112,12 +112,10 @@ final class StatementReader {
     }
 
     private SegmentSummary.Postings loadPostings(SegmentRange range) {
-        try (HistorySummaryFile file = scanner.openSummary(range.number())) {
-            pageCost += file != null && file.isOnlyArchived() ? ARCHIVE_READ_COST : 1;
-            SegmentSummary.Postings postings = file == null ? null : SegmentSummary.findPostings(file, query.account());
-            if (postings != null) {
-                return postings;
-            }
+        pageCost += range.lastPosition() <= scanner.getLocalPosition() ? ARCHIVE_READ_COST : 1;
+        SegmentSummary.Postings stored = SegmentSummary.readPostings(scanner, range, query.account());
+        if (stored != null) {
+            return stored;
         }
         pageCost += BUILD_COST;
         try (HistorySummaryFile file = scanner.createSummary(range.number())) {
