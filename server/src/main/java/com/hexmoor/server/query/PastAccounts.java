@@ -82,14 +82,11 @@ final class PastAccounts {
         var balances = new BalanceSum();
         BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
         var openings = new BalanceSum();
-        UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
-            if (operation.type == OperationKind.OPEN_ACCOUNT) {
-                openings.add(operation.openingBalance);
-                balances.add(operation.openingBalance);
-            }
+        visitOpenings(scanner, checkpointPosition, position, openingBalance -> {
+            openings.add(openingBalance);
+            balances.add(openingBalance);
         });
-        var total = new Reply.LedgerTotal(
-                ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
+        var total = new Reply.LedgerTotal(ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
         return new Reply.Totals(position, List.of(total));
     }
 

@@ -3,36 +3,40 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes and details of records that were written undecided, until their segments are rewritten. Thread-safe. */
 final class LateOutcomes {
-    private static final int GROUP_SIZE = 64;
+    private static final int GROUP_POSITIONS = 1 << 12;
+    private static final int OUTCOME_MASK = 0xFFFF;
 
-    /** The outcomes of GROUP_SIZE consecutive positions, by the first of them. Late outcomes come in dense runs. */
-    private final TreeMap<Long, short[]> groups = new TreeMap<>();
+    // Estimates of the heap that each takes.
+    private static final int GROUP_BYTES = 140;
+    private static final int OUTCOME_BYTES = 6;
+    private static final int DETAILS_BYTES = 100;
+
+    /** By the first of GROUP_POSITIONS positions: ascending entries of a position's offset above its 16-bit outcome. */
+    private final TreeMap<Long, IntArrayList> groups = new TreeMap<>();
 
     private final TreeMap<Long, RecordDetails> detailsByPosition = new TreeMap<>();
+    private long outcomeCount;
     private long cachedGroupStart = -1;
-    private short @Nullable [] cachedGroup;
+    private @Nullable IntArrayList cachedGroup;
 
-    /** Returns a count of objects of about 200 bytes. */
-    synchronized int getEntryCount() {
-        return groups.size() + detailsByPosition.size();
+    private interface OutcomeVisitor {
+        void visitOutcome(long position, int outcome);
+    }
+
+    synchronized long estimateBytes() {
+        return outcomeCount * OUTCOME_BYTES + (long) groups.size() * GROUP_BYTES + (long) detailsByPosition.size() * DETAILS_BYTES;
     }
 
     synchronized void add(long position, int outcome, RecordDetails details) {
         if (outcome != Outcome.UNDECIDED) {
-            short[] group = findGroup(position);
-            if (group == null) {
-                group = new short[GROUP_SIZE];
-                groups.put(cachedGroupStart, group);
-                cachedGroup = group;
-            }
-            group[(int) (position - cachedGroupStart)] = (short) outcome;
+            addOutcome(position, outcome);
         }
         if (!details.isEmpty()) {
             detailsByPosition.merge(position, details, RecordDetails::merge);
@@ -44,9 +48,7 @@ final class LateOutcomes {
         for (int index = 0; index < block.getCount(); index++) {
             if (block.getOutcome(index) == Outcome.UNDECIDED) {
                 long position = block.getPosition(index);
-                short[] group = findGroup(position);
-                int outcome = group == null ? Outcome.UNDECIDED : group[(int) (position - cachedGroupStart)];
-                block.update(index, outcome, detailsByPosition.getOrDefault(position, RecordDetails.NONE));
+                block.update(index, findOutcome(position), detailsByPosition.getOrDefault(position, RecordDetails.NONE));
             }
         }
     }
@@ -55,9 +57,11 @@ final class LateOutcomes {
     synchronized LateOutcomes copyRange(long afterPosition, long throughPosition) {
         var copy = new LateOutcomes();
         copy.detailsByPosition.putAll(detailsByPosition.subMap(afterPosition, false, throughPosition, true));
-        groups.subMap(afterPosition - GROUP_SIZE, false, throughPosition, true)
-                .forEach((start, group) -> copy.addGroup(
-                        start, group, position -> position > afterPosition && position <= throughPosition));
+        visitOutcomes((position, outcome) -> {
+            if (position > afterPosition && position <= throughPosition) {
+                copy.addOutcome(position, outcome);
+            }
+        });
         return copy;
     }
 
@@ -66,74 +70,93 @@ final class LateOutcomes {
         var copy = new LateOutcomes();
         copy.detailsByPosition.putAll(detailsByPosition);
         stored.detailsByPosition.forEach(copy.detailsByPosition::remove);
-        groups.forEach((start, group) -> {
-            short[] storedGroup = stored.groups.get(start);
-            copy.addGroup(
-                    start,
-                    group,
-                    position -> storedGroup == null || storedGroup[(int) (position - start)] == Outcome.UNDECIDED);
+        visitOutcomes((position, outcome) -> {
+            if (stored.findOutcome(position) == Outcome.UNDECIDED) {
+                copy.addOutcome(position, outcome);
+            }
         });
         return copy;
     }
 
-    /** Returns the first position after afterPosition that has an entry, or Long.MAX_VALUE. */
-    synchronized long findNextPosition(long afterPosition) {
-        long found = Objects.requireNonNullElse(detailsByPosition.higherKey(afterPosition), Long.MAX_VALUE);
-        for (var entry : groups.tailMap(afterPosition - GROUP_SIZE, false).entrySet()) {
-            for (int index = 0; index < GROUP_SIZE; index++) {
-                if (entry.getKey() + index > afterPosition && entry.getValue()[index] != Outcome.UNDECIDED) {
-                    return Math.min(found, entry.getKey() + index);
-                }
-            }
-        }
-        return found;
+    synchronized long[] listPositions() {
+        LongStream.Builder positions = LongStream.builder();
+        visitOutcomes((position, _) -> positions.add(position));
+        detailsByPosition.keySet().forEach(positions::add);
+        return positions.build().sorted().toArray();
     }
 
     synchronized void encode(ByteWriter out) {
-        out.writeVarint(groups.size());
-        groups.forEach((start, group) -> {
-            out.writeVarint(start);
-            for (short outcome : group) {
-                out.writeVarint(outcome);
-            }
-        });
+        out.writeVarint(outcomeCount);
+        visitOutcomes((position, outcome) -> out.writeVarint(position).writeVarint(outcome));
         out.writeVarint(detailsByPosition.size());
         detailsByPosition.forEach((position, details) -> details.encode(out.writeVarint(position)));
     }
 
     void addEncoded(ByteReader in) {
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            long start = in.readVarint();
-            for (int index = 0; index < GROUP_SIZE; index++) {
-                add(start + index, in.readVarintAsInt(), RecordDetails.NONE);
-            }
+            add(in.readVarint(), in.readVarintAsInt(), RecordDetails.NONE);
         }
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             add(in.readVarint(), Outcome.UNDECIDED, RecordDetails.decode(in));
         }
     }
 
-    private void addGroup(long start, short[] source, LongPredicate isIncluded) {
-        var group = new short[GROUP_SIZE];
-        boolean isEmpty = true;
-        for (int index = 0; index < GROUP_SIZE; index++) {
-            if (source[index] != Outcome.UNDECIDED && isIncluded.test(start + index)) {
-                group[index] = source[index];
-                isEmpty = false;
-            }
+    private void addOutcome(long position, int outcome) {
+        IntArrayList group = findGroup(position);
+        if (group == null) {
+            group = new IntArrayList();
+            groups.put(cachedGroupStart, group);
+            cachedGroup = group;
         }
-        if (!isEmpty) {
-            groups.put(start, group);
+        int offset = (int) (position - cachedGroupStart);
+        int index = findIndex(group, offset);
+        if (index == group.size() || getOffset(group, index) != offset) {
+            group.addInt(index, offset << Short.SIZE | outcome);
+            outcomeCount++;
         }
     }
 
+    private int findOutcome(long position) {
+        IntArrayList group = findGroup(position);
+        int offset = (int) (position - cachedGroupStart);
+        int index = group == null ? 0 : findIndex(group, offset);
+        return group != null && index < group.size() && getOffset(group, index) == offset ? group.getInt(index) & OUTCOME_MASK : Outcome.UNDECIDED;
+    }
+
+    private void visitOutcomes(OutcomeVisitor visitor) {
+        groups.forEach((start, group) -> {
+            for (int index = 0; index < group.size(); index++) {
+                visitor.visitOutcome(start + getOffset(group, index), group.getInt(index) & OUTCOME_MASK);
+            }
+        });
+    }
+
     /** Also sets cachedGroupStart to the start of position's group. */
-    private short @Nullable [] findGroup(long position) {
-        long start = position & -GROUP_SIZE;
+    private @Nullable IntArrayList findGroup(long position) {
+        long start = position & -GROUP_POSITIONS;
         if (start != cachedGroupStart) {
             cachedGroupStart = start;
             cachedGroup = groups.get(start);
         }
         return cachedGroup;
+    }
+
+    /** Returns the index of the first entry at or after offset. Most additions follow the last entry. */
+    private static int findIndex(IntArrayList group, int offset) {
+        int high = group.size();
+        int low = high > 0 && getOffset(group, high - 1) < offset ? high : 0;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getOffset(group, middle) < offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static int getOffset(IntArrayList group, int index) {
+        return group.getInt(index) >>> Short.SIZE;
     }
 }

@@ -22,8 +22,8 @@ final class SegmentSealer {
     private final HistoryTail tail;
     private final HistoryTasks tasks;
     private final BackgroundQueue queue;
-    private final long minLateOutcomeLimit;
-    private long lateOutcomeLimit;
+    private final long minLateOutcomeLimitBytes;
+    private long lateOutcomeLimitBytes;
     private long blockedPosition;
     private boolean isBusy;
 
@@ -32,8 +32,8 @@ final class SegmentSealer {
         this.tail = tail;
         this.tasks = tasks;
         this.queue = queue;
-        minLateOutcomeLimit = tail.segmentBytes / 2048;
-        lateOutcomeLimit = minLateOutcomeLimit;
+        minLateOutcomeLimitBytes = tail.segmentBytes / 64;
+        lateOutcomeLimitBytes = minLateOutcomeLimitBytes;
     }
 
     /** Every record through decidedPosition has had its outcome set. */
@@ -44,7 +44,7 @@ final class SegmentSealer {
         }
         if (decidedPosition >= blockedPosition) {
             startSealing(durable.fullCount(), decidedPosition);
-        } else if (tail.lateOutcomes.getEntryCount() > lateOutcomeLimit) {
+        } else if (tail.lateOutcomes.estimateBytes() > lateOutcomeLimitBytes) {
             startStoringOutcomes(durable.fullPosition());
         }
     }
@@ -66,16 +66,18 @@ final class SegmentSealer {
         isBusy = true;
         LateOutcomes outcomes = tail.lateOutcomes.copyRange(0, fullPosition);
         Supplier<LateOutcomes> task = () -> {
-            for (long position = outcomes.findNextPosition(0); position != Long.MAX_VALUE; ) {
-                SegmentFooter footer = storeOutcomes(store.findSegment(position), outcomes);
-                position = outcomes.findNextPosition(footer.range().lastPosition());
+            long storedPosition = 0;
+            for (long position : outcomes.listPositions()) {
+                if (position > storedPosition) {
+                    storedPosition = storeOutcomes(store.findSegment(position), outcomes).range().lastPosition();
+                }
             }
             return outcomes;
         };
         tasks.compute(queue, task, stored -> {
             isBusy = false;
             tail.lateOutcomes = tail.lateOutcomes.copyWithout(stored);
-            lateOutcomeLimit = minLateOutcomeLimit + 2L * tail.lateOutcomes.getEntryCount();
+            lateOutcomeLimitBytes = minLateOutcomeLimitBytes + 2L * tail.lateOutcomes.estimateBytes();
         });
     }
 
