@@ -86,7 +86,8 @@ final class PastAccounts {
             openings.add(openingBalance);
             balances.add(openingBalance);
         });
-        var total = new Reply.LedgerTotal(ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
+        var total = new Reply.LedgerTotal(
+                ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
         return new Reply.Totals(position, List.of(total));
     }
 

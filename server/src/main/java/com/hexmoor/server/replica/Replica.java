@@ -168,8 +168,11 @@ final class Replica implements ReplicaView {
     long doWork(long nowNanos, boolean diskFull) {
         long deadline = input.doWork(nowNanos, diskFull);
         if (backups != null) {
-            deadline =
-                    Math.min(deadline, backups.doWork(nowNanos, !diskFull && !isRecovering() && !catchUp.isActive()));
+            // A migration passes positions at which no replica has taken a common checkpoint.
+            boolean isMigrating = input.isReplaying() && input.isAtHistoryEnd();
+            deadline = Math.min(
+                    deadline,
+                    backups.doWork(nowNanos, !diskFull && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));

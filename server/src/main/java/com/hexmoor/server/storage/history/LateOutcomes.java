@@ -31,7 +31,9 @@ final class LateOutcomes {
     }
 
     synchronized long estimateBytes() {
-        return outcomeCount * OUTCOME_BYTES + (long) groups.size() * GROUP_BYTES + (long) detailsByPosition.size() * DETAILS_BYTES;
+        return outcomeCount * OUTCOME_BYTES
+                + (long) groups.size() * GROUP_BYTES
+                + (long) detailsByPosition.size() * DETAILS_BYTES;
     }
 
     synchronized void add(long position, int outcome, RecordDetails details) {
@@ -48,7 +50,8 @@ final class LateOutcomes {
         for (int index = 0; index < block.getCount(); index++) {
             if (block.getOutcome(index) == Outcome.UNDECIDED) {
                 long position = block.getPosition(index);
-                block.update(index, findOutcome(position), detailsByPosition.getOrDefault(position, RecordDetails.NONE));
+                block.update(
+                        index, findOutcome(position), detailsByPosition.getOrDefault(position, RecordDetails.NONE));
             }
         }
     }
@@ -120,7 +123,9 @@ final class LateOutcomes {
         IntArrayList group = findGroup(position);
         int offset = (int) (position - cachedGroupStart);
         int index = group == null ? 0 : findIndex(group, offset);
-        return group != null && index < group.size() && getOffset(group, index) == offset ? group.getInt(index) & OUTCOME_MASK : Outcome.UNDECIDED;
+        return group != null && index < group.size() && getOffset(group, index) == offset
+                ? group.getInt(index) & OUTCOME_MASK
+                : Outcome.UNDECIDED;
     }
 
     private void visitOutcomes(OutcomeVisitor visitor) {

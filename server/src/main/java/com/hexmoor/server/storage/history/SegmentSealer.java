@@ -69,7 +69,9 @@ final class SegmentSealer {
             long storedPosition = 0;
             for (long position : outcomes.listPositions()) {
                 if (position > storedPosition) {
-                    storedPosition = storeOutcomes(store.findSegment(position), outcomes).range().lastPosition();
+                    storedPosition = storeOutcomes(store.findSegment(position), outcomes)
+                            .range()
+                            .lastPosition();
                 }
             }
             return outcomes;
