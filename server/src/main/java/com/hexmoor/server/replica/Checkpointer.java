@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * cursor, and is committed only after the history and the id index are durable through that cursor.
  */
 final class Checkpointer {
-    /** What a checkpoint holds besides the accounts. */
-    record Metadata(long historyPosition, byte[] idManifest, byte[] engineState) {
+    /** What a checkpoint holds besides the accounts. It has no undecided operation through decidedPosition. */
+    record Metadata(long historyPosition, long decidedPosition, byte[] idManifest, byte[] engineState) {
         byte[] encode() {
             return new ByteWriter()
                     .writeVarint(historyPosition)
+                    .writeVarint(decidedPosition)
                     .writeSizedBytes(idManifest)
                     .writeSizedBytes(engineState)
                     .toByteArray();
@@ -31,7 +32,7 @@ final class Checkpointer {
 
         static Metadata decode(byte[] bytes) {
             var in = new ByteReader(bytes);
-            return new Metadata(in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
+            return new Metadata(in.readVarint(), in.readVarint(), in.readSizedBytes(), in.readSizedBytes());
         }
     }
 
@@ -52,7 +53,13 @@ final class Checkpointer {
 
     private @Nullable Attempt attempt;
 
-    Checkpointer(NodeRuntime runtime, LedgerEngine engine, History history, IdIndex idIndex, CheckpointStore store) {
+    Checkpointer(
+            NodeRuntime runtime,
+            LedgerEngine engine,
+            History history,
+            IdIndex idIndex,
+            CheckpointStore store,
+            @Nullable Metadata loaded) {
         this.runtime = runtime;
         this.engine = engine;
         this.history = history;
@@ -61,7 +68,7 @@ final class Checkpointer {
         intervalNanos = runtime.getCluster().settings().getLong("checkpoint_interval_millis", 20_000) * 1_000_000;
         slotBudget = runtime.getCluster().settings().getInt("scan_step_slots", 16_384);
         checkpointPosition = engine.getCursor().position();
-        checkpointDecidedPosition = engine.getDecidedPosition();
+        checkpointDecidedPosition = loaded == null ? 0 : loaded.decidedPosition();
         history.retainAfter(checkpointDecidedPosition);
         checkpointedOperationPosition = engine.getLastOperationPosition();
         scheduleNext();
@@ -147,15 +154,17 @@ final class Checkpointer {
             }
             if (historyDurable && idManifest != null && !committing) {
                 committing = true;
-                writer.commit(new Metadata(historyPosition, idManifest, engineState.toByteArray()).encode(), () -> {
-                    idIndex.confirmCheckpoint();
-                    completedCount++;
-                    checkpointPosition = historyPosition;
-                    checkpointDecidedPosition = decidedPosition;
-                    history.retainAfter(decidedPosition);
-                    attempt = null;
-                    scheduleNext();
-                });
+                writer.commit(
+                        new Metadata(historyPosition, decidedPosition, idManifest, engineState.toByteArray()).encode(),
+                        () -> {
+                            idIndex.confirmCheckpoint();
+                            completedCount++;
+                            checkpointPosition = historyPosition;
+                            checkpointDecidedPosition = decidedPosition;
+                            history.retainAfter(decidedPosition);
+                            attempt = null;
+                            scheduleNext();
+                        });
             }
             return Long.MAX_VALUE;
         }

@@ -121,7 +121,7 @@ final class Replica implements ReplicaView {
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
-        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints);
+        checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata);
         maintenance = new HistoryMaintenance(
                 runtime,
                 ledger,

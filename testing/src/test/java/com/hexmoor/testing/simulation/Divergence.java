@@ -25,19 +25,31 @@ final class Divergence {
     private boolean isAltered;
 
     Divergence(SimulationContext context) {
+        this(
+                context,
+                context.getRandom()
+                        .pickElement(
+                                context.findMachines(node -> !node.ledgers().isEmpty())));
+    }
+
+    Divergence(SimulationContext context, SimulatedMachine target) {
         this.context = context;
-        target = context.getRandom()
-                .pickElement(context.findMachines(node -> !node.ledgers().isEmpty()));
+        this.target = target;
+    }
+
+    /** Opens an account on ledger, whose balance the target receives altered. */
+    void alterOpening(Workload workload, int ledger) {
+        target.getRunningProcess().setMessageInterceptor(this::alterMessage);
+        workload.submitOperations(
+                workload.getAdmin(),
+                List.of(new AccountOpening(context.getLedgers().getCode(ledger), ACCOUNT, OPENING_BALANCE, 0)));
     }
 
     /** Runs on an idle cluster until the replica starts its rebuild. */
     void runDivergence(Workload workload, Supervisor supervisor) {
         supervisor.markDamaged(target);
-        target.getRunningProcess().setMessageInterceptor(this::alterMessage);
-        int ledger = context.getRandom().pickElement(target.getConfig().ledgers());
-        workload.submitOperations(
-                workload.getAdmin(),
-                List.of(new AccountOpening(context.getLedgers().getCode(ledger), ACCOUNT, OPENING_BALANCE, 0)));
+        alterOpening(
+                workload, context.getRandom().pickElement(target.getConfig().ledgers()));
         context.requireProgress(
                 "a diverged replica rebuilds",
                 10 * SECOND,

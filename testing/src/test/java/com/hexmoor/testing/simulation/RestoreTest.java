@@ -13,6 +13,7 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import com.hexmoor.testing.history.ClientHistory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,11 @@ class RestoreTest {
         List<LogEntry> oldLog = old.createAudit().readLog();
 
         ClusterConfig config = old.context.getCluster().getConfig();
+        double damageRate = random.drawRate(0.2);
+        backup.getObjects()
+                .replaceAll((key, bytes) -> key.contains("/snapshots/") && random.drawChance(damageRate)
+                        ? Arrays.copyOf(bytes, bytes.length / 2)
+                        : bytes);
         var source = new ClusterBackup(backup, config.ledgers());
         int position = (int) source.findCompletePosition();
         List<LogEntry> prefix = oldLog.subList(0, position);

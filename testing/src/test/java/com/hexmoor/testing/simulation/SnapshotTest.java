@@ -7,15 +7,16 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.wire.MessageType;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An empty or outdated replica that copies its siblings' files. The cluster has no archive. */
+/** An empty or outdated replica that copies its siblings' files.  */
 class SnapshotTest {
-    private final StartedCluster cluster = new StartedCluster(Map.of(
+    private static final Map<String, String> SETTINGS = Map.of(
             "snapshot_min_lag_bytes",
             "10000",
             "checkpoint_interval_millis",
@@ -29,8 +30,10 @@ class SnapshotTest {
             "log_segment_bytes",
             "4096",
             "log_lagging_bytes",
-            "0"));
-    private final SimulatedMachine machine = cluster.getMachine("ledger-usd-0");
+            "0");
+
+    private StartedCluster cluster = new StartedCluster(SETTINGS);
+    private SimulatedMachine machine = cluster.getMachine("ledger-usd-0");
     /** The ranges that the machine has received since its last start. */
     private int rangeCount;
 
@@ -100,6 +103,69 @@ class SnapshotTest {
         requireOnlyCopyComplete();
     }
 
+    @Test
+    void copyOmitsArchivedHistoryAndNeedsNoArchive() {
+        startClusterWithArchive(1000);
+        commitTransfers(60);
+        cluster.context.getScheduler().runFor(20 * SECOND);
+        cluster.context.getCluster().getArchive().setFailureProbability(1);
+
+        restartWithEmptyDisk();
+        requireReady();
+
+        SimulatedDisk disk = machine.getDisk();
+        long segmentBytes = disk.listPaths().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .mapToLong(disk::getSize)
+                .sum();
+        assertThat((double) segmentBytes).isLessThan(readMetric(machine, "replica_history_bytes") / 10);
+        cluster.context.getCluster().getArchive().setFailureProbability(0);
+        requireOnlyCopyComplete();
+    }
+
+    /** The first restart finds the outcomes in the history, but the checkpoint on disk still needs their records. */
+    @Test
+    void recordsThatACheckpointNeedsSurviveTwoRestarts() {
+        startClusterWithArchive(60_000);
+        List<SimulatedMachine> otherLedger =
+                cluster.context.findMachines(node -> node.ledgers().contains(1));
+        otherLedger.forEach(SimulatedMachine::pause);
+        cluster.submitTransfers(10);
+        cluster.context.requireProgress(
+                "a checkpoint completes",
+                100 * SECOND,
+                () -> readMetric(machine, "replica_checkpoints_total") > 0,
+                () -> "");
+        assertThat(readMetric(machine, "replica_waiting_transfers")).isPositive();
+        otherLedger.forEach(SimulatedMachine::resume);
+        commitTransfers(10);
+
+        for (int restart = 0; restart < 2; restart++) {
+            machine.crash();
+            startMachine();
+            cluster.context.getScheduler().runFor(10 * SECOND);
+        }
+
+        assertThat(readMetric(machine, "replica_rebuilds_total")).isZero();
+    }
+
+    /** Only two replicas report while the third is down, so no relay can tell which of them has diverged. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-usd-1", "ledger-usd-2"})
+    void divergedSiblingIsNotCopied(String divergedId) {
+
+        machine.crash();
+        SimulatedMachine diverged = cluster.getMachine(divergedId);
+        new Divergence(cluster.context, diverged).alterOpening(cluster.workload, 0);
+        commitTransfers(30);
+
+        startMachine();
+        requireReady();
+        cluster.context.getScheduler().runFor(5 * SECOND);
+
+        assertThat(readMetric(machine, "replica_snapshots_total")).isZero();
+    }
+
     /** Cuts the power at once, lets both siblings rebuild from this disk, and resubmits every id. */
     private void requireOnlyCopyComplete() {
         machine.losePower();
@@ -118,6 +184,23 @@ class SnapshotTest {
         cluster.requireFinished(60 * SECOND);
         new FinalAudit(cluster.context, cluster.workload.getAdmin()).auditCluster();
         assertThat(readMetric(machine, "replica_rebuilds_total")).isZero();
+    }
+
+    private void startClusterWithArchive(int checkpointIntervalMillis) {
+        var settings = new HashMap<>(SETTINGS);
+        settings.putAll(Map.of(
+                "archive_url",
+                "file:/archive",
+                "archive_interval_millis",
+                "200",
+                "history_local_bytes",
+                "1",
+                "id_partition_positions",
+                "256",
+                "checkpoint_interval_millis",
+                Integer.toString(checkpointIntervalMillis)));
+        cluster = new StartedCluster(settings);
+        machine = cluster.getMachine("ledger-usd-0");
     }
 
     private void commitTransfers(int roundCount) {
