@@ -32,9 +32,8 @@ final class LogPages {
                 continue;
             }
             if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT) {
-                long position = record.position;
-                int originalOutcome = RecordDecoder.getDecidedOutcome(scanner.readRecord(record.originalPosition));
-                scanner.readRecord(position).outcome = Outcome.resolveRepeat(originalOutcome);
+                record.outcome = scanner.readOriginalOutcome();
+                record.outcome = Outcome.resolveRepeat(RecordDecoder.getDecidedOutcome(record));
             }
             addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
             if (page.getByteCount() >= MAX_PART_BYTES) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveReceipts {
     public static final String RECEIPT_SUFFIX = ".receipt";
 
-    private static final int READ_BYTES = 1 << 20;
+    private static final int OBJECT_READ_BYTES = 1 << 20;
+    private static final int FILE_READ_BYTES = 128 << 10;
 
     public enum State {
         /** No second node has confirmed an object yet. */
@@ -134,19 +135,22 @@ public final class ArchiveReceipts {
 
     private Hash hashObject(String key) {
         return computeHash(
-                archive.getSize(key), (offset, target, length) -> archive.read(key, offset, target, 0, length));
+                archive.getSize(key),
+                OBJECT_READ_BYTES,
+                (offset, target, length) -> archive.read(key, offset, target, 0, length));
     }
 
     private static Hash hashFile(String key, DiskFile file) {
         return computeHash(
                 file.getSize(),
+                FILE_READ_BYTES,
                 (offset, target, length) -> ChecksummedBlock.readFully(file, key, offset, target, length));
     }
 
-    private static Hash computeHash(long size, RangeReader reader) {
+    private static Hash computeHash(long size, int readBytes, RangeReader reader) {
         var high = new CRC32C();
         var low = new CRC32();
-        var buffer = new byte[Math.clamp(size, 0, READ_BYTES)];
+        var buffer = new byte[Math.clamp(size, 0, readBytes)];
         for (long offset = 0; offset < size; offset += buffer.length) {
             int length = (int) Math.min(buffer.length, size - offset);
             reader.readFully(offset, buffer, length);

@@ -15,10 +15,18 @@ public final class ChecksummedObjects {
     private ChecksummedObjects() {}
 
     public static void write(Archive archive, String key, ByteWriter payload) {
-        var block = new ByteWriter(ChecksummedBlock.HEADER_BYTES + payload.getLength());
-        int offset = ChecksummedBlock.begin(block);
-        ChecksummedBlock.seal(block.writeBytes(payload), offset, 0);
-        archive.replace(key, ArchiveContent.of(block.getArray()));
+        writeBlock(archive, key, beginBlock(new ByteWriter()).writeBytes(payload));
+    }
+
+    /** Empties buffer for a payload that {@link #writeBlock} stores without a copy. */
+    public static ByteWriter beginBlock(ByteWriter buffer) {
+        ChecksummedBlock.begin(buffer.clear());
+        return buffer;
+    }
+
+    public static void writeBlock(Archive archive, String key, ByteWriter block) {
+        ChecksummedBlock.seal(block, 0, 0);
+        archive.replace(key, ArchiveContent.of(block.getArray(), 0, block.getLength()));
     }
 
     /** Returns the payload, or null if the object is missing or damaged. */

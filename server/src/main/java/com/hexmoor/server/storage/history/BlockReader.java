@@ -7,7 +7,6 @@ import com.hexmoor.server.runtime.CorruptDataException;
 /** Reads the blocks of segment files for one thread. It reads ahead while its caller asks for consecutive blocks. */
 final class BlockReader {
     private static final int MAX_LOCAL_READ_BYTES = 96 << 10;
-    private static final int MAX_ARCHIVE_READ_BYTES = 1 << 20;
 
     final RecordBlock block = new RecordBlock(0);
 
@@ -20,8 +19,10 @@ final class BlockReader {
     /** Loads the block with the first record at or after position, which must be written, and its late outcomes. */
     void loadBlock(SegmentStore store, LateOutcomes lateOutcomes, long position) {
         if (position != nextPosition || !unreadBlocks.hasRemaining()) {
-            int limitBytes = position > store.deleted.lastPosition() ? MAX_LOCAL_READ_BYTES : MAX_ARCHIVE_READ_BYTES;
-            int maxBytes = position == nextPosition ? Math.min(limitBytes, 4 * buffer.getLength()) : 0;
+            int readAheadBytes = position > store.deleted.lastPosition()
+                    ? Math.min(MAX_LOCAL_READ_BYTES, 4 * buffer.getLength())
+                    : store.archiveReadAheadBytes;
+            int maxBytes = position == nextPosition ? readAheadBytes : 0;
             discardBuffer();
             store.readSegment(store.findSegment(position), segment -> {
                 if (!segment.contains(position)) {

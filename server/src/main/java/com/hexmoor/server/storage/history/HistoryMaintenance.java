@@ -93,7 +93,7 @@ public final class HistoryMaintenance {
         var segments = new SegmentUploader(context, summaryBuilder, volume.getSegmentQueue(ledger));
         var jobs = new ArchiveJobs(
                 segments,
-                new TailUploader(context, segments, volume.getTailQueue(ledger)),
+                new TailUploader(context, segments, volume.getTailQueue(ledger), volume.getTailBuffer(ledger)),
                 new SegmentDeleter(context, volume, volume.deleteQueue),
                 new ArchiveScrubber(context, volume.scrubQueue));
         volume.deleters.add(jobs.deleter);

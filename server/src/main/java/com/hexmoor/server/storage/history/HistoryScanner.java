@@ -26,6 +26,7 @@ public final class HistoryScanner {
     /** The index of the current record in block, or -1 if there is none. */
     private int index = -1;
 
+    private @Nullable BlockReader originalReader;
     private @Nullable MarkList marks;
     private long marksNumber;
 
@@ -72,7 +73,7 @@ public final class HistoryScanner {
     public boolean seekPosition(long position) {
         if (index < 0 || position < block.getPosition(0) || position > block.getLastPosition()) {
             index = -1;
-            if (!loadBlock(Math.max(1, position))) {
+            if (!loadBlock(reader, Math.max(1, position))) {
                 record.position = Math.max(0, position - 1);
                 return false;
             }
@@ -88,6 +89,24 @@ public final class HistoryScanner {
             throw new CorruptDataException("the history has no record at position=" + position);
         }
         return record;
+    }
+
+    /** Returns the outcome of the current record's original, without moving the cursor or losing its read-ahead. */
+    public int readOriginalOutcome() {
+        originalReader = originalReader == null ? new BlockReader() : originalReader;
+        RecordBlock originals = originalReader.block;
+        long position = record.originalPosition;
+        if (originals.getCount() == 0
+                || position < originals.getPosition(0)
+                || position > originals.getLastPosition()) {
+            originalReader.discardBuffer();
+            loadBlock(originalReader, position);
+        }
+        int originalIndex = originals.findIndex(position);
+        if (originalIndex == originals.getCount() || originals.getPosition(originalIndex) != position) {
+            throw new CorruptDataException("the history has no record at originalPosition=" + position);
+        }
+        return originals.getOutcome(originalIndex);
     }
 
     /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
@@ -166,14 +185,14 @@ public final class HistoryScanner {
         return mark == null || mark.position() > endMark.position() ? endMark : mark;
     }
 
-    private boolean loadBlock(long position) {
+    private boolean loadBlock(BlockReader target, long position) {
         if (position <= writtenPosition) {
-            reader.loadBlock(store, lateOutcomes, position);
+            target.loadBlock(store, lateOutcomes, position);
             return true;
         }
         for (RecordBlock.Encoded unwritten : unwrittenBlocks) {
             if (unwritten.lastPosition() >= position) {
-                block.decode(new ByteReader(unwritten.bytes()));
+                target.block.decode(new ByteReader(unwritten.bytes()));
                 return true;
             }
         }

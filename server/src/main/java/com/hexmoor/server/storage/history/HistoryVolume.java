@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.DiskReserve;
@@ -31,6 +32,8 @@ public final class HistoryVolume {
     private final NodeRuntime runtime;
     private final List<BackgroundQueue> segmentQueues;
     private final List<BackgroundQueue> tailQueues;
+    private final List<ByteWriter> tailBuffers =
+            Stream.generate(ByteWriter::new).limit(QUEUE_COUNT).toList();
     private final long reserveBytes;
 
     /** Negative if the setting is absent. */
@@ -65,6 +68,11 @@ public final class HistoryVolume {
 
     BackgroundQueue getTailQueue(int ledger) {
         return tailQueues.get(ledger % QUEUE_COUNT);
+    }
+
+    /** Only the tasks of the ledger's tail queue may use it. */
+    ByteWriter getTailBuffer(int ledger) {
+        return tailBuffers.get(ledger % QUEUE_COUNT);
     }
 
     /** The node's housekeeping calls the histories often enough, so it returns no deadline. */

@@ -24,11 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentStore {
     private static final String BASE_FILE_NAME = "base";
-    private static final int ARCHIVE_PAGE_COUNT = 128;
+    private static final int MAX_ARCHIVE_PAGE_BYTES = 32 << 10;
+
+    /** The archive cache holds this many times pageBytes. */
+    private static final int ARCHIVE_CACHE_PAGES = 128;
 
     final HistoryDirectory directory;
     final SegmentCatalog catalog;
     final @Nullable ArchivedHistory archive;
+    final int archiveReadAheadBytes;
 
     /** The marks of the active segment, and later ones. */
     final MarkList activeMarks = new MarkList();
@@ -56,7 +60,12 @@ final class SegmentStore {
     SegmentStore(HistoryDirectory directory, @Nullable ArchivedHistory archive, int pageBytes) {
         this.directory = directory;
         this.archive = archive;
-        archiveCache = archive == null ? null : new ArchiveCache(archive.objects, pageBytes / 8, ARCHIVE_PAGE_COUNT);
+        int archivePageBytes = Math.min(MAX_ARCHIVE_PAGE_BYTES, pageBytes / 2);
+        archiveReadAheadBytes = Math.min(1 << 20, 16 * pageBytes);
+        archiveCache = archive == null
+                ? null
+                : new ArchiveCache(
+                        archive.objects, archivePageBytes, ARCHIVE_CACHE_PAGES * pageBytes / archivePageBytes);
         maxCachedCount = Math.max(4, pageBytes >> 12);
         catalog = new SegmentCatalog(
                 directory, number -> readSegment(number, Segment::readFooter).range());

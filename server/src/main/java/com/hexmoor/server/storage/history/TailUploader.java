@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * recent position. Every replica takes rounds, but only the first in rank uploads unless the archive falls behind.
  */
 final class TailUploader {
+    private static final int SCRUB_BYTES_PER_ROUND = 32 << 10;
     private static final int MAX_MERGED_BYTES = 256 << 10;
 
     /** Above this many sealed segments that wait for their upload, the tail would only duplicate them. */
@@ -23,7 +24,11 @@ final class TailUploader {
     private final ArchivedHistory archive;
     private final SegmentUploader segments;
     private final BackgroundQueue queue;
+    private final ByteWriter buffer;
     private final int maxObjectBytes;
+
+    /** What the scrub may still read; only the queue uses it. */
+    private long scrubBudgetBytes;
 
     /** The mark that the current round uploads through, once it is decided. */
     private @Nullable LogCursor target;
@@ -39,7 +44,8 @@ final class TailUploader {
     /** The archive holds every record that this replica had at this time. */
     private long completeNanos;
 
-    TailUploader(ArchiveContext context, SegmentUploader segments, BackgroundQueue queue) {
+    TailUploader(ArchiveContext context, SegmentUploader segments, BackgroundQueue queue, ByteWriter buffer) {
+        this.buffer = buffer;
         this.context = context;
         this.segments = segments;
         this.queue = queue;
@@ -109,7 +115,6 @@ final class TailUploader {
         }
         chain = scrubChain(chain, sample);
         endPosition = chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
-        var buffer = new ByteWriter();
         var added = new ArrayList<ArchivedHistory.Tail>();
         if (chain.isEmpty() && endPosition == through.position() && endPosition > 0) {
             // The log ends with a segment, whose marks need not include this one.
@@ -126,7 +131,7 @@ final class TailUploader {
             for (;
                     endPosition < through.position();
                     endPosition = added.getLast().lastPosition()) {
-                added.add(uploadTail(scanner, endPosition, through, buffer.clear()));
+                added.add(uploadTail(scanner, endPosition, through));
             }
         }
         tails.removeAll(added);
@@ -138,23 +143,24 @@ final class TailUploader {
 
     /** A quiet ledger keeps its tails for months, so each round verifies some. Returns those before a damaged one. */
     private List<ArchivedHistory.Tail> scrubChain(List<ArchivedHistory.Tail> chain, int sample) {
-        for (int count = 0, byteCount = 0; count < chain.size() && byteCount < MAX_MERGED_BYTES; count++) {
+        scrubBudgetBytes = Math.min(0, scrubBudgetBytes) + SCRUB_BYTES_PER_ROUND;
+        for (int count = 0; count < chain.size() && scrubBudgetBytes > 0; count++) {
             int index = Math.floorMod(sample + count, chain.size());
             ByteReader records = ChecksummedObjects.read(archive.objects, archive.getKey(chain.get(index)));
             if (records == null) {
                 archive.objects.delete(archive.getKey(chain.get(index)));
                 return chain.subList(0, index);
             }
-            byteCount += records.getRemaining();
+            scrubBudgetBytes -= records.getRemaining();
         }
         return chain;
     }
 
-    private ArchivedHistory.Tail uploadTail(
-            HistoryScanner scanner, long afterPosition, LogCursor through, ByteWriter records) {
+    private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
+        ByteWriter records = ChecksummedObjects.beginBlock(buffer);
         long lastPosition = HistoryFetches.copyRecords(scanner, afterPosition, through, maxObjectBytes, records);
         var tail = new ArchivedHistory.Tail(afterPosition, lastPosition);
-        ChecksummedObjects.write(archive.objects, archive.getKey(tail), records);
+        ChecksummedObjects.writeBlock(archive.objects, archive.getKey(tail), records);
         return tail;
     }
 
