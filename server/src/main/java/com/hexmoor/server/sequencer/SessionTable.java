@@ -11,6 +11,9 @@ final class SessionTable {
     /** A forgotten session resumes at its first unplaced chunk; a chunk sequenced twice yields only duplicates. */
     private static final int MAX_SESSION_COUNT = 4096;
 
+    /** Bounds the snapshot: a gateway that dies with a full window leaves 512 placements. */
+    private static final int MAX_PLACEMENT_COUNT = 1 << 16;
+
     record Placement(long sequenceNumber, long firstPosition, long timeMillis) {
         void encode(ByteWriter out) {
             out.writeVarint(sequenceNumber).writeVarint(firstPosition).writeVarint(timeMillis);
@@ -23,6 +26,8 @@ final class SessionTable {
 
     /** In order of last use. */
     private final LinkedHashMap<Long, ArrayDeque<Placement>> sessions = new LinkedHashMap<>();
+
+    private int totalPlacementCount;
 
     long getLastSequenceNumber(long session) {
         ArrayDeque<Placement> placements = sessions.get(session);
@@ -45,11 +50,13 @@ final class SessionTable {
         ArrayDeque<Placement> placements = sessions.computeIfAbsent(session, _ -> new ArrayDeque<>());
         while (!placements.isEmpty() && placements.getFirst().sequenceNumber < firstUnplaced) {
             placements.removeFirst();
+            totalPlacementCount--;
         }
         placements.add(placement);
+        totalPlacementCount++;
         sessions.putLast(session, placements);
-        if (sessions.size() > MAX_SESSION_COUNT) {
-            sessions.pollFirstEntry();
+        while (sessions.size() > MAX_SESSION_COUNT || totalPlacementCount > MAX_PLACEMENT_COUNT) {
+            totalPlacementCount -= sessions.pollFirstEntry().getValue().size();
         }
     }
 

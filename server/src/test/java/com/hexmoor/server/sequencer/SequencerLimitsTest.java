@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
@@ -15,6 +16,21 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SequencerLimitsTest {
+    @Test
+    void deadGatewaysDoNotGrowTheSnapshot() {
+        var sessions = new SessionTable();
+        for (long session = 1; session <= 1000; session++) {
+            for (long number = 1; number <= 512; number++) {
+                sessions.addPlacement(session, new SessionTable.Placement(number, 1L << 40, 1L << 40), 1);
+            }
+        }
+        var out = new ByteWriter();
+        sessions.encode(out);
+
+        assertThat(out.getLength()).isLessThan(1 << 20);
+        assertThat(sessions.findPlacement(1000, 1)).isNotNull();
+    }
+
     @Test
     void stateLargerThanOneMessageReachesGatewaysAndEmptySequencer() {
         var group = new SequencerGroup(1, Map.of());

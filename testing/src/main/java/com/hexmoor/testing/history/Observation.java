@@ -18,6 +18,9 @@ public sealed interface Observation {
     /** The sequencer's commit position. */
     record PositionRead(long position) implements Observation {}
 
+    /** The number of ledgers in the totals of all ledgers. */
+    record LedgerCountRead(long position, int ledgerCount) implements Observation {}
+
     /** One snapshot of the accounts named by keys. */
     record BalanceRead(List<AccountKey> keys, Balances balances) implements Observation {
         @Override

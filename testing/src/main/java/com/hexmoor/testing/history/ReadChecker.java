@@ -4,6 +4,7 @@ import static com.hexmoor.testing.history.PromiseViolation.require;
 import static com.hexmoor.testing.history.PromiseViolation.requireEqual;
 
 import com.hexmoor.protocol.model.Account;
+import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LedgerTotals;
 import com.hexmoor.protocol.model.LogEntry;
 import java.math.BigInteger;
@@ -32,6 +33,7 @@ final class ReadChecker {
             require(observation.position() >= read.minPosition(), RECENCY_PROMISE, read::toString);
         }
         switch (observation) {
+            case Observation.LedgerCountRead count -> checkLedgerCount(count);
             case Observation.PositionRead _ -> {}
             case Observation.BalanceRead balances -> checkBalances(balances);
             case Observation.LookupRead lookup -> checkLookup(lookup, read.minPosition());
@@ -67,6 +69,17 @@ final class ReadChecker {
                 read.page().accounts(),
                 read.page().nextAccount() < 0,
                 "accounts of " + read.ledger() + " at position=" + read.position());
+    }
+
+    private void checkLedgerCount(Observation.LedgerCountRead read) {
+        long createdCount = serial.getLog().stream()
+                .limit(read.position())
+                .filter(entry -> entry.operation() instanceof LedgerCreation)
+                .count();
+        require(
+                read.ledgerCount() >= createdCount,
+                "one total per ledger",
+                () -> read + " after createdCount=" + createdCount);
     }
 
     private void checkTotals(LedgerTotals totals) {

@@ -120,6 +120,12 @@ final class ReadRecorder {
                         reply.ledgers().size(), firstCount, ledgers.getCodes().size())
                 : 1;
         requireEqual(expectedCount, reply.ledgers().size(), "one total per ledger", reply::toString);
+        if (read.ledger() == Request.ALL_LEDGERS) {
+            recordRead(
+                    read.position(),
+                    new Observation.LedgerCountRead(
+                            reply.position(), reply.ledgers().size()));
+        }
         for (LedgerTotals totals : ReplyMapper.createTotals(reply, ledgers)) {
             recordRead(read.position(), new Observation.TotalsRead(totals));
         }
