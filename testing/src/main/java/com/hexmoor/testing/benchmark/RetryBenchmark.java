@@ -32,7 +32,8 @@ public final class RetryBenchmark implements ResultListener {
     private static final int WINDOW = 40_000;
     private static final int BATCH_SIZE = 1000;
     private static final int COPIES_PER_UNDECIDED = 20;
-    private static final int RECENT_COUNT = 50_000;
+    private static final int RECENT_COUNT = 20_000;
+    private static final int COPIES_PER_RECENT = 10;
     private static final int IDS_PER_MILLISECOND = 1000;
 
     private final List<HexmoorClient> clients;
@@ -92,7 +93,8 @@ public final class RetryBenchmark implements ResultListener {
         var random = new SplittableRandom(1);
         runPhase("warm-up", count, index -> index);
         runPhase("new", count, index -> count + index);
-        runPhase("recent original", count, index -> 2 * count - RECENT_COUNT + index % RECENT_COUNT);
+        // Retries displace their originals from memory, so each group of originals is sent only a few times.
+        runPhase("recent original", count, index -> 5 * (count / 2) + index / (RECENT_COUNT * COPIES_PER_RECENT) * RECENT_COUNT + index % RECENT_COUNT);
         runPhase("original in the same batch", count, index -> 2 * count + index / COPIES_PER_UNDECIDED);
         runPhase("old originals in order", count, index -> index);
         runPhase("old originals at random", count / 8, _ -> random.nextInt(count));

@@ -28,13 +28,14 @@ final class Simulation {
     private final Workload workload;
     private final TokenCheck tokenCheck;
     private final Reconfiguration reconfiguration;
+    private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
 
     /** forcedScenario and settingOverrides replace what the seed draws. */
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
         random = new RandomChoices(new SplittableRandom(seed).split());
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
-        RandomChoices archiveRandom = ArchiveFaults.createRandom(seed);
+        archiveRandom = ArchiveFaults.createRandom(seed);
         Map<String, String> settings = ArchiveFaults.drawSettings(archiveRandom);
         settings.putAll(settingOverrides);
         SimulatedCluster cluster = new ClusterGenerator(random, seed).createCluster(scenario, settings);
@@ -68,6 +69,8 @@ final class Simulation {
             // The cluster must also take new work, on state that went through recovery.
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
             requireFinished("a healed cluster takes new operations");
+            OldRetries.retryWithoutIdObjects(context, workload, archiveRandom);
+            requireFinished("retries finish once the archive is intact");
             tokenCheck.requireRevocation();
             CommonCheckpointReader.recordCheckpoints(context);
             List<LogEntry> log = new FinalAudit(context, workload.getAdmin()).auditCluster();

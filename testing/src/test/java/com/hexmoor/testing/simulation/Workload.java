@@ -60,6 +60,13 @@ final class Workload {
         return calls;
     }
 
+    /** Returns the operations so far that avoid the ledgers added during the run, which its clients may not know. */
+    List<LedgerOperation> listRetryableOperations() {
+        return calls.stream().map(SimulatedClient.Call::getOperation)
+                .filter(operation -> context.findParticipants(operation).stream().allMatch(ledger -> ledger < accounts.getLedgers().size()))
+                .toList();
+    }
+
     /** Opens the accounts and creates the clients; the member joins once its token exists. */
     void startSetup() {
         submitOperations(admin, accounts.createOpenings());
