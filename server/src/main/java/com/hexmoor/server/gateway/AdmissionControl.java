@@ -114,10 +114,13 @@ final class AdmissionControl {
 
     /** Returns why operation cannot be admitted now, or null. */
     @Nullable
-    RefusalCause checkOperation(ClientConnection connection, Operation operation) {
+    RefusalCause checkOperation(ClientConnection connection, long principal, Operation operation) {
         RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
         if (cause == null && connection.fences != null) {
             cause = connection.fences.findCause(operation);
+        }
+        if (cause == null) {
+            cause = checkId(principal, operation);
         }
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
@@ -283,6 +286,16 @@ final class AdmissionControl {
             cause = gate.isLagExcessive() ? gate.lagging : cause;
         }
         return cause;
+    }
+
+    private @Nullable RefusalCause checkId(long principal, Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (gate.refusesId(principal, operation)) {
+                return operation.type == Operation.UPDATE_ACCOUNT ? gate.saturatedForUpdates : gate.stalledIds;
+            }
+        }
+        return null;
     }
 
     /** A principal may take half of what the others leave. */

@@ -1,6 +1,8 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ final class LedgerGate {
     final RefusalCause lagging;
     final RefusalCause saturated;
     final RefusalCause saturatedForUpdates;
+    final RefusalCause stalledIds;
     final RefusalCause full;
 
     boolean isAvailable = true;
@@ -65,6 +68,13 @@ final class LedgerGate {
         // No operation may overtake an update, such as a freeze, so this one does set a fence.
         saturatedForUpdates = new RefusalCause(
                 runtime, "waiting_updates", ErrorCode.OVERLOADED, saturated.failure.message(), ledger, labels);
+        stalledIds = new RefusalCause(
+                runtime,
+                "waiting_ids",
+                ErrorCode.OVERLOADED,
+                subject + " has too many old ids of this principal that wait for the archive",
+                RefusalCause.NO_FENCE,
+                labels);
         full = new RefusalCause(
                 runtime,
                 "account_capacity",
@@ -100,6 +110,17 @@ final class LedgerGate {
     /** Returns whether a debit or a condition of account is refused. */
     boolean refusesCheck(long account) {
         return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
+    }
+
+    boolean refusesId(long principal, Operation operation) {
+        for (int index = 0; index < load.stalledIds().size(); index++) {
+            if (load.stalledIds()
+                    .get(index)
+                    .contains(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean refusesUpdate(long account) {

@@ -11,6 +11,7 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
+import com.hexmoor.server.wire.StalledIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -213,6 +214,7 @@ final class RelayViews {
         boolean available = false;
         int lagMillis = Integer.MAX_VALUE;
         int backlogMillis = Integer.MAX_VALUE;
+        List<StalledIds> stalledIds = List.of();
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         var liveNodes = new LinkedHashSet<Integer>();
@@ -225,6 +227,9 @@ final class RelayViews {
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
                 fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
+                stalledIds = view.load().stalledIds().size() > stalledIds.size()
+                        ? view.load().stalledIds()
+                        : stalledIds;
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
                 }
@@ -237,7 +242,10 @@ final class RelayViews {
                 leastSaturated == null ? List.of() : leastSaturated.saturatedAccounts(),
                 List.copyOf(liveNodes),
                 new ClusterHealth.Load(
-                        available ? backlogMillis : 0, fullest.freeAccountCount(), fullest.accountPosition()));
+                        available ? backlogMillis : 0,
+                        fullest.freeAccountCount(),
+                        fullest.accountPosition(),
+                        stalledIds));
     }
 
     private static int rankSaturation(ClusterHealth.Ledger view) {

@@ -104,7 +104,7 @@ final class SubmissionHandler {
                 output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
                 continue;
             }
-            RefusalCause cause = admission.checkOperation(connection, operation);
+            RefusalCause cause = admission.checkOperation(connection, token.principalNumber(), operation);
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
                 addRecord(submission, frame.nextItemIndex, token);

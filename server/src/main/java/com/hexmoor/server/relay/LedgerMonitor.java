@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.ReplicaReport;
+import com.hexmoor.server.wire.StalledIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -148,12 +149,14 @@ final class LedgerMonitor {
     private ClusterHealth.Load describeLoad() {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport fullest = null;
+        List<StalledIds> stalledIds = List.of();
         for (ReplicaPeer replica : live) {
             ReplicaReport report = Objects.requireNonNull(replica.report);
             // A standby hosts fewer ledgers, so its short backlog would hide that of the replicas that answer.
             if (isVoter(replica)) {
                 backlogMillis = Math.min(
                         backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
+                stalledIds = report.stalledIds().size() > stalledIds.size() ? report.stalledIds() : stalledIds;
             }
             if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
                 fullest = report;
@@ -161,7 +164,8 @@ final class LedgerMonitor {
         }
         return fullest == null
                 ? ClusterHealth.Load.NONE
-                : new ClusterHealth.Load((int) backlogMillis, fullest.freeAccountCount(), fullest.executedPosition());
+                : new ClusterHealth.Load(
+                        (int) backlogMillis, fullest.freeAccountCount(), fullest.executedPosition(), stalledIds);
     }
 
     /** Tells a replica to rebuild if it alone differs from two or more others at hash's position. */

@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
 final class ReplicaHost {
-    private static final ReplicaReport LOADING_REPORT =
-            new ReplicaReport(0, false, false, List.of(), List.of(), 0, Long.MAX_VALUE);
+    private static final ReplicaReport LOADING_REPORT = new ReplicaReport(0, false, false, List.of(), List.of());
 
     final int ledger;
     final FeedClient feed;

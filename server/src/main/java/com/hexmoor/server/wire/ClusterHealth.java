@@ -43,6 +43,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             out.writeVarint(load.backlogMillis)
                     .writeVarint(load.freeAccountCount)
                     .writeVarint(load.accountPosition);
+            StalledIds.encodeAll(load.stalledIds, out);
             out.writeVarint(saturatedAccounts.size());
             saturatedAccounts.forEach(out::writeVarint);
             out.writeVarint(liveNodes.size());
@@ -56,7 +57,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                     in.readBoolean(),
                     new ArrayList<>(),
                     new ArrayList<>(),
-                    new Load(in.readVarintAsInt(), in.readVarint(), in.readVarint()));
+                    new Load(in.readVarintAsInt(), in.readVarint(), in.readVarint(), StalledIds.decodeAll(in)));
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
             }
@@ -74,7 +75,11 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      *     the lag, it does not grow while the replicas are silent.
      * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
      */
-    public record Load(int backlogMillis, long freeAccountCount, long accountPosition) {
+    public record Load(int backlogMillis, long freeAccountCount, long accountPosition, List<StalledIds> stalledIds) {
         public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
+
+        public Load(int backlogMillis, long freeAccountCount, long accountPosition) {
+            this(backlogMillis, freeAccountCount, accountPosition, List.of());
+        }
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param serving false while the replica recovers, or while its disk is nearly full
  * @param saturated see {@link ClusterHealth.Ledger}
- * @param coldCheckDelayMillis the age of the oldest id check that waits for the disk or the archive, or 0
+ * @param coldCheckDelayMillis the age of the oldest id check that waits for the local disk, or 0
  * @param freeAccountCount how many more accounts the replica's node can hold after executedPosition
  */
 public record ReplicaReport(
@@ -21,7 +21,8 @@ public record ReplicaReport(
         List<Long> saturatedAccounts,
         List<Hash> hashes,
         int coldCheckDelayMillis,
-        long freeAccountCount) {
+        long freeAccountCount,
+        List<StalledIds> stalledIds) {
     private static final int MAX_VARINT_BYTES = 10;
 
     /** Creates the report of a replica with no cold check and no limit on its accounts. */
@@ -31,7 +32,7 @@ public record ReplicaReport(
             boolean saturated,
             List<Long> saturatedAccounts,
             List<Hash> hashes) {
-        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE);
+        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE, List.of());
     }
 
     /** What a hash covers. The ordinal is its encoding. */
@@ -49,6 +50,7 @@ public record ReplicaReport(
     public void encode(ByteWriter out, int maxAccountBytes) {
         out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
         out.writeVarint(coldCheckDelayMillis).writeVarint(freeAccountCount);
+        StalledIds.encodeAll(stalledIds, out);
         int accountCount = Math.min(saturatedAccounts.size(), maxAccountBytes / MAX_VARINT_BYTES);
         out.writeVarint(accountCount);
         saturatedAccounts.subList(0, accountCount).forEach(out::writeVarint);
@@ -65,7 +67,8 @@ public record ReplicaReport(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 in.readVarintAsInt(),
-                in.readVarint());
+                in.readVarint(),
+                StalledIds.decodeAll(in));
         for (int count = in.readCount(); count > 0; count--) {
             report.saturatedAccounts.add(in.readVarint());
         }

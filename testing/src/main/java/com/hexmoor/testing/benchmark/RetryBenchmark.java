@@ -94,7 +94,12 @@ public final class RetryBenchmark implements ResultListener {
         runPhase("warm-up", count, index -> index);
         runPhase("new", count, index -> count + index);
         // Retries displace their originals from memory, so each group of originals is sent only a few times.
-        runPhase("recent original", count, index -> 5 * (count / 2) + index / (RECENT_COUNT * COPIES_PER_RECENT) * RECENT_COUNT + index % RECENT_COUNT);
+        runPhase(
+                "recent original",
+                count,
+                index -> 5 * (count / 2)
+                        + index / (RECENT_COUNT * COPIES_PER_RECENT) * RECENT_COUNT
+                        + index % RECENT_COUNT);
         runPhase("original in the same batch", count, index -> 2 * count + index / COPIES_PER_UNDECIDED);
         runPhase("old originals in order", count, index -> index);
         runPhase("old originals at random", count / 8, _ -> random.nextInt(count));

@@ -38,6 +38,8 @@ final class OldRetries {
         var operations = workload.listRetryableOperations();
         workload.submitOperations(
                 workload.getAdmin(),
-                Stream.generate(() -> random.pickElement(operations)).limit(count).toList());
+                Stream.generate(() -> random.pickElement(operations))
+                        .limit(count)
+                        .toList());
     }
 }

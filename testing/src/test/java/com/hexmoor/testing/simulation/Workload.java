@@ -62,8 +62,10 @@ final class Workload {
 
     /** Returns the operations so far that avoid the ledgers added during the run, which its clients may not know. */
     List<LedgerOperation> listRetryableOperations() {
-        return calls.stream().map(SimulatedClient.Call::getOperation)
-                .filter(operation -> context.findParticipants(operation).stream().allMatch(ledger -> ledger < accounts.getLedgers().size()))
+        return calls.stream()
+                .map(SimulatedClient.Call::getOperation)
+                .filter(operation -> context.findParticipants(operation).stream()
+                        .allMatch(ledger -> ledger < accounts.getLedgers().size()))
                 .toList();
     }
 

@@ -128,7 +128,8 @@ public final class InputRunner {
                 saturatedAccounts,
                 engine.collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
-                memory.getFreeAccountCount());
+                memory.getFreeAccountCount(),
+                idIndex.findStalledIds());
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */

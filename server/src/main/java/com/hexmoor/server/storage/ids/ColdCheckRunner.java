@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColdCheckRunner {
     private static final int MAX_LOCAL_THREADS = 4;
-    private static final int LOCAL_BATCH_SIZE = 1024;
-    private static final int ARCHIVE_BATCH_SIZE = 32;
+    private static final int LOCAL_BATCH_SIZE = 4096;
+    private static final int ARCHIVE_BATCH_SIZE = 256;
+    private static final int RETRY_COUNT = 32;
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
     /** A read from the page cache takes a tenth of this. */
     private static final long SLOW_READ_NANOS = 30_000;
@@ -123,6 +124,11 @@ final class ColdCheckRunner {
         return nowNanos - queuedNanos;
     }
 
+    /** Returns the number of checks that wait for the archive or for a retry. */
+    int getSlowCount() {
+        return archived.getCheckCount() + failed.size();
+    }
+
     long getReadCount() {
         return readCount;
     }
@@ -134,7 +140,7 @@ final class ColdCheckRunner {
         }
         if (!failed.isEmpty() && nowNanos >= nextRetryNanos) {
             nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-            retryChecks(ARCHIVE_BATCH_SIZE);
+            retryChecks(RETRY_COUNT);
         }
         startBatches(local, view);
         startBatches(archived, view);

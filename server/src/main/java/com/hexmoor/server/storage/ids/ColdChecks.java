@@ -110,6 +110,11 @@ final class ColdChecks {
         return deliveredCount;
     }
 
+    @Nullable
+    ColdCheck getOldest() {
+        return oldest;
+    }
+
     long getStartedCount() {
         return startedCount;
     }

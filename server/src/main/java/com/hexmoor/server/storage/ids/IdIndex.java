@@ -6,6 +6,7 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.SnapshotFile;
+import com.hexmoor.server.wire.StalledIds;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -67,6 +68,7 @@ public final class IdIndex {
     private final IdBuffers buffers;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
+    private final StalledIdFinder stalledIds;
     private IdView view;
     private boolean isRebuildingFilter;
     private long nextRebuildNanos;
@@ -108,6 +110,7 @@ public final class IdIndex {
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         runner = new ColdCheckRunner(runtime, records, directory, sealedFiles, archive, limits);
         checks = new ColdChecks(runner, records, this::claimFresh);
+        stalledIds = new StalledIdFinder(checks, limits.runningCheckCount());
         try {
             if (manifest != null) {
                 decodeManifest(new ByteReader(manifest));
@@ -253,7 +256,12 @@ public final class IdIndex {
 
     /** Returns how long cold checks have been waiting for the local disk. An outage of the archive does not count. */
     public long getLocalCheckDelayNanos() {
-        return runner.getLocalDelayNanos(runtime.getNanoTime());
+        return checks.hasChecks() ? runner.getLocalDelayNanos(runtime.getNanoTime()) : 0;
+    }
+
+    /** Returns the ids that gateways must refuse for now. */
+    public List<StalledIds> findStalledIds() {
+        return stalledIds.findRanges(runner.getSlowCount(), view.sealedIntervals, runtime.getNanoTime());
     }
 
     public Statistics getStatistics() {

@@ -23,6 +23,10 @@ public record IdKey(long hash, long space, long high, long low) {
         return (space << 2) | format;
     }
 
+    static long getSpace(long domain) {
+        return domain >> 2;
+    }
+
     static boolean isRandomDomain(long domain) {
         return (domain & 3) == RANDOM_UUID;
     }

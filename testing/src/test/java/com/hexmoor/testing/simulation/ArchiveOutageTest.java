@@ -1,0 +1,80 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveOutageTest {
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "archive_url",
+            "file:/archive",
+            "history_segment_bytes",
+            "4096",
+            "history_local_bytes",
+            "1",
+            "id_partition_positions",
+            "512",
+            "max_undecided_operations",
+            "1500"));
+
+    @Test
+    void statusWarnsForTheLengthOfAnArchiveOutage() {
+        assertThat(collectWarningsAfter(1, 60)).isEmpty();
+        assertThat(collectWarningsAfter(1, 70)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
+        assertThat(collectWarningsAfter(0, 60)).isEmpty();
+    }
+
+    @Test
+    void oldRetriesDuringAnOutageDoNotStopFreshTransfers() {
+        List<LedgerOperation> old = LongStream.rangeClosed(1, 3000)
+                .mapToObj(id -> createPayment(id, AccountUniverse.PROBE_ACCOUNTS))
+                .toList();
+        submitGradually(old);
+        cluster.requireFinished(SECOND);
+        cluster.context.getScheduler().runFor(90 * SECOND);
+
+        cluster.context.getCluster().getArchive().setFailureProbability(1);
+        submitGradually(old);
+        SimulatedClient.Call fresh = cluster.workload
+                .submitOperations(
+                        cluster.workload.getAdmin(), List.of(createPayment(5000, AccountUniverse.FUNDED_ACCOUNTS)))
+                .getFirst();
+        assertThat(cluster.context.getScheduler().runUntil(fresh::isFinished, SECOND))
+                .isTrue();
+        assertThat(cluster.getMachine("ledger-usd-0")
+                        .getStatus()
+                        .replicas()
+                        .getFirst()
+                        .waitingCount())
+                .isBetween(256L, 1000L);
+
+        cluster.context.getCluster().getArchive().setFailureProbability(0);
+        cluster.requireFinished(30 * SECOND);
+    }
+
+    private static LedgerOperation createPayment(long id, List<Long> accounts) {
+        return Transfer.of(TransferId.of(id), "USD", accounts.getFirst(), accounts.getLast(), 1);
+    }
+
+    private void submitGradually(List<LedgerOperation> operations) {
+        for (int start = 0; start < operations.size(); start += 50) {
+            cluster.workload.submitOperations(cluster.workload.getAdmin(), operations.subList(start, start + 50));
+            cluster.context.getScheduler().runFor(SECOND / 20);
+        }
+    }
+
+    private List<String> collectWarningsAfter(double failureProbability, int seconds) {
+        cluster.context.getCluster().getArchive().setFailureProbability(failureProbability);
+        cluster.submitTransfers(5);
+        cluster.requireFinished(SECOND);
+        cluster.context.getScheduler().runFor(seconds * SECOND);
+        return cluster.getMachine("ledger-usd-0").getStatus().warnings();
+    }
+}
