@@ -31,3 +31,9 @@ Capturing the accounts makes a replica execute inline for the length of a table 
 could hide it, so only one does, in rotation. That one may be diverged, so the others publish their account hash, which costs no
 scan. At 2^24 positions, 30 million accounts add 14 bytes to each transfer's share of the archive; keeping every eighth old one
 leaves 1.8.
+
+## The sequencers' upload has a position too
+
+The first version took the tokens and the configuration as they were. Only the leader uploads them, so they are older than the
+histories whenever it alone cannot reach the archive. A restore then applied one leg of a transfer whose other ledger it did not
+know, and gave a lost principal's number to the next new one. That object now holds the position that it covers.

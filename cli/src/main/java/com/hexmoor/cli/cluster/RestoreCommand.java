@@ -12,9 +12,8 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.sequencer.StateArchiver;
+import com.hexmoor.server.sequencer.ArchivedState;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -78,14 +77,13 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Archive source = Archives.openCluster(sourceUrl, findSourceId());
-        ClusterConfig old = ClusterToml.parse(
-                new String(source.readAll(StateArchiver.CONFIGURATION_KEY), StandardCharsets.UTF_8),
-                StateArchiver.CONFIGURATION_KEY);
-        var backup = new ClusterBackup(source, old.ledgers());
-        long position = backup.findCompletePosition();
+        var backup = new ClusterBackup(source);
+        ClusterConfig old = ClusterToml.parse(backup.getConfiguration(), ArchivedState.KEY);
+        List<String> ledgers = old.ledgers().subList(0, backup.getLedgers().size());
+        long position = backup.getPosition();
         List<NodeConfig> nodes = hostsFile == null
-                ? listSettledNodes(old)
-                : HostPlanner.planNodes(HostsFile.read(hostsFile), old.ledgers(), basePort);
+                ? listSettledNodes(old, ledgers.size())
+                : HostPlanner.planNodes(HostsFile.read(hostsFile), ledgers, basePort);
         boolean isLocal = hostsFile == null && nodes.stream().allMatch(NodeConfig::isLoopback);
         var files =
                 new ClusterFiles(Files.createDirectories(directory.getPath()).toRealPath());
@@ -94,7 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
             // The low half of a cluster's id salts the hashes in its id index.
             var cluster = new ClusterConfig(
                     new UUID(randomId.getMostSignificantBits(), old.clusterId().getLeastSignificantBits()),
-                    old.ledgers(),
+                    ledgers,
                     isLocal ? LocalCluster.assignFreePorts(nodes, files) : nodes,
                     tokenHash,
                     createSettings(old.settings(), position, isLocal, files));
@@ -105,7 +103,7 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             command.commandLine()
                     .getErr()
-                    .println("copying " + old.ledgers().size() + " ledgers to the new cluster's archive");
+                    .println("copying " + ledgers.size() + " ledgers to the new cluster's archive");
             long timeMillis = backup.getLedgers().parallelStream()
                     .mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES))
                     .max()
@@ -132,8 +130,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/"))
                 .map(name -> UUID.fromString(name.substring(0, name.length() - 1)))
                 .filter(id -> (sourceId == null || id.equals(sourceId))
-                        && Archives.openCluster(sourceUrl, id).getSize(StateArchiver.CONFIGURATION_KEY)
-                                != Archive.ABSENT)
+                        && Archives.openCluster(sourceUrl, id).getSize(ArchivedState.KEY) != Archive.ABSENT)
                 .toList();
         if (ids.isEmpty()) {
             throw new IllegalArgumentException("the archive " + sourceUrl + " holds no cluster"
@@ -147,11 +144,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** Returns the nodes that are not removed, with new indexes, and as if no unfinished move had started. */
-    private static List<NodeConfig> listSettledNodes(ClusterConfig old) {
+    private static List<NodeConfig> listSettledNodes(ClusterConfig old, int ledgerCount) {
         var nodes = new ArrayList<NodeConfig>();
         for (NodeConfig node : old.findActiveNodes()) {
             List<Integer> ledgers = node.ledgers().stream()
-                    .filter(ledger -> !old.layout().isMoveTarget(node.index(), ledger))
+                    .filter(ledger -> ledger < ledgerCount && !old.layout().isMoveTarget(node.index(), ledger))
                     .toList();
             nodes.add(new NodeConfig(
                     nodes.size(),

@@ -121,7 +121,7 @@ public final class SequencerNode implements Node {
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
             retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
-            archiver.uploadState(committedState.getTokens(), nowNanos);
+            archiver.uploadState(committedState, nowNanos);
         }
         retention.checkSegments(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));

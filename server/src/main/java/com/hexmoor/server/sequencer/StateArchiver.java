@@ -5,13 +5,13 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -22,25 +22,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the token table and the configuration in the archive, and reads the tokens that a restored cluster starts with. */
 public final class StateArchiver {
-    private static final String STATE_KEY = "cluster/state";
-    public static final String CONFIGURATION_KEY = "cluster/cluster.toml";
+    /** A copy for operators to read. */
+    private static final String CONFIGURATION_KEY = "cluster/cluster.toml";
 
     /** The batch time at the restored position, and the earlier cluster's tokens. */
     private static final String RESTORED_STATE_KEY = "cluster/restored-state";
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
-    /** The objects are compared this often, since they can be damaged, or overwritten by a deposed leader. */
+    /** The objects are renewed this often, since they can be damaged, or overwritten by a deposed leader. */
     private static final long VERIFY_INTERVAL_NANOS = 30_000_000_000L;
 
     private final NodeRuntime runtime;
     private final @Nullable Archive archive;
     private final BackgroundQueue queue;
     private final long restoredPosition;
+    private final long positionIntervalNanos;
     private @Nullable SequencerState restoredState;
     private @Nullable TokenTable uploadedTokens;
     private long uploadedLayoutVersion;
     private long firstUploadNanos;
+    private long uploadedPosition;
+    private long nextPositionNanos;
     private long nextVerifyNanos;
     private long nextAttemptNanos;
     private @Nullable String failure;
@@ -48,13 +51,14 @@ public final class StateArchiver {
     StateArchiver(NodeRuntime runtime) {
         this.runtime = runtime;
         archive = runtime.getArchive();
+        positionIntervalNanos =
+                runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000 / 3;
         queue = runtime.createBackgroundQueue("state-archive");
         restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
     }
 
-    /** Gives the cluster of target the tokens in source, and keeps its batch times at or after timeMillis. It blocks. */
-    public static void copyState(Archive source, Archive target, long timeMillis) {
-        TokenTable tokens = TokenTable.decode(readObject(source, STATE_KEY));
+    /** Makes the cluster of target start with tokens, and keeps its batch times at or after timeMillis. It blocks. */
+    public static void writeRestoredState(Archive target, TokenTable tokens, long timeMillis) {
         ChecksummedObjects.write(target, RESTORED_STATE_KEY, tokens.encode(new ByteWriter().writeVarint(timeMillis)));
     }
 
@@ -87,26 +91,32 @@ public final class StateArchiver {
     }
 
     /** Uploads what has changed. Only a leader that has committed in its term calls it. */
-    void uploadState(TokenTable tokens, long nowNanos) {
+    void uploadState(SequencerState committed, long nowNanos) {
+        TokenTable tokens = committed.getTokens();
+        long position = committed.getPosition();
+        Layout committedLayout = committed.getLayout();
         ClusterConfig cluster = runtime.getCluster();
         if (archive == null
                 || nowNanos < firstUploadNanos
+                || (committedLayout != null
+                        && committedLayout.version() > cluster.layout().version())
                 || (tokens.equals(uploadedTokens)
+                        && (position == uploadedPosition || nowNanos < nextPositionNanos)
                         && cluster.layout().version() == uploadedLayoutVersion
                         && nowNanos < nextVerifyNanos)) {
             return;
         }
         startTask(
                 store -> {
-                    replaceIfDifferent(store, STATE_KEY, encodeTokens(tokens));
-                    replaceIfDifferent(
-                            store,
-                            CONFIGURATION_KEY,
-                            ClusterToml.format(cluster).getBytes(StandardCharsets.UTF_8));
+                    String configuration = ClusterToml.format(cluster);
+                    new ArchivedState(position, cluster.layout(), configuration, tokens).write(store);
+                    replaceIfDifferent(store, CONFIGURATION_KEY, configuration.getBytes(StandardCharsets.UTF_8));
                     return tokens;
                 },
                 uploaded -> {
                     uploadedTokens = uploaded;
+                    uploadedPosition = position;
+                    nextPositionNanos = nowNanos + positionIntervalNanos;
                     uploadedLayoutVersion = cluster.layout().version();
                     nextVerifyNanos = nowNanos + VERIFY_INTERVAL_NANOS;
                 });
@@ -151,14 +161,7 @@ public final class StateArchiver {
         }
     }
 
-    private static byte[] encodeTokens(TokenTable tokens) {
-        var out = new ByteWriter();
-        int offset = ChecksummedBlock.begin(out);
-        ChecksummedBlock.seal(tokens.encode(out), offset, 0);
-        return out.toByteArray();
-    }
-
-    private static ByteReader readObject(Archive store, String key) {
+    static ByteReader readObject(Archive store, String key) {
         ByteReader in = ChecksummedObjects.read(store, key);
         if (in == null) {
             throw new CorruptDataException("archive object " + key + " is missing or damaged");

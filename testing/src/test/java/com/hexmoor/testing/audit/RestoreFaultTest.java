@@ -16,6 +16,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.io.IOException;
@@ -79,11 +80,13 @@ class RestoreFaultTest {
                 long position = client.readPosition().join();
                 cluster.waitUntil(
                         "the archive is complete",
-                        () -> config.ledgers().stream()
-                                .allMatch(ledger -> new ArchivedHistory(archive, ledger)
-                                                .findEnd()
-                                                .position()
-                                        >= position));
+                        () -> archive.getSize(ArchivedState.KEY) != Archive.ABSENT
+                                && ArchivedState.read(archive).position() >= position
+                                && config.ledgers().stream()
+                                        .allMatch(ledger -> new ArchivedHistory(archive, ledger)
+                                                        .findEnd()
+                                                        .position()
+                                                >= position));
                 var report = new StringWriter();
                 assertThat(Main.createCommandLine()
                                 .setOut(new PrintWriter(report))

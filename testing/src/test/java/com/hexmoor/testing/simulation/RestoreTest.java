@@ -9,6 +9,7 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,8 +68,8 @@ class RestoreTest {
                 .replaceAll((key, bytes) -> key.contains("/snapshots/") && random.drawChance(damageRate)
                         ? Arrays.copyOf(bytes, bytes.length / 2)
                         : bytes);
-        var source = new ClusterBackup(backup, config.ledgers());
-        int position = (int) source.findCompletePosition();
+        var source = new ClusterBackup(backup);
+        int position = (int) source.getPosition();
         List<LogEntry> prefix = oldLog.subList(0, position);
         // Wrong clocks may have moved the old batch time ahead, and the new one never precedes it.
         long aheadMillis = oldLog.stream()
@@ -111,6 +113,23 @@ class RestoreTest {
         restored.createAudit().auditCluster();
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
         restored.supervisor.checkRebuilds();
+    }
+
+    /** A later operation may name a ledger or a principal that the older state lacks. */
+    @Test
+    void positionIsNotAfterTheSequencersLastUpload() {
+        var cluster = new StartedCluster(Map.of("archive_url", "file:/archive", "archive_interval_millis", "500"));
+        SimulatedArchive archive = cluster.context.getCluster().getArchive();
+        cluster.context.getScheduler().runFor(20 * SECOND);
+        long oldPosition = cluster.getDecidedPosition();
+        byte[] oldState = archive.readAll(ArchivedState.KEY);
+        cluster.submitTransfers(10);
+        cluster.context.getScheduler().runFor(5 * SECOND);
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition + 10);
+
+        archive.getObjects().put(ArchivedState.KEY, oldState);
+
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition);
     }
 
     private static final class Run {

@@ -130,7 +130,7 @@ class SnapshotTest {
         List<SimulatedMachine> otherLedger =
                 cluster.context.findMachines(node -> node.ledgers().contains(1));
         otherLedger.forEach(SimulatedMachine::pause);
-        cluster.submitTransfers(10);
+        cluster.submitTransfers(600);
         cluster.context.requireProgress(
                 "a checkpoint completes",
                 100 * SECOND,
@@ -138,7 +138,8 @@ class SnapshotTest {
                 () -> "");
         assertThat(readMetric(machine, "replica_waiting_transfers")).isPositive();
         otherLedger.forEach(SimulatedMachine::resume);
-        commitTransfers(10);
+        cluster.requireFinished(30 * SECOND);
+        cluster.context.getScheduler().runFor(5 * SECOND);
 
         for (int restart = 0; restart < 2; restart++) {
             machine.crash();

@@ -37,6 +37,15 @@ public final class LedgerBackup {
         return position;
     }
 
+    /** A ledger's first record is its creation. */
+    boolean existsAt(long position) {
+        var records = new ByteWriter();
+        history.readRecords(0, new LogCursor(position, 0), 1, records);
+        var first = new HistoryRecord();
+        first.parse(records.getArray(), 0);
+        return !first.isMark();
+    }
+
     /**
      * Copies to target all that the ledger needs in a cluster that continues after position, and nothing later. The
      * replicas read the newest records in pieces of about pieceBytes. Returns the time of the last of those, or 0.
