@@ -36,8 +36,8 @@ public final class ChunkCopier {
 
     // Derived from servedLedgers and plannedCluster, which is null if they are out of date.
     private final List<Integer> wholeRecipients = new ArrayList<>();
-    private final Map<ChunkFilter.Selection, List<Integer>> filteredRecipients = new LinkedHashMap<>();
-    private ChunkFilter filter = new ChunkFilter(List.of(), 0);
+    private final Map<RecordSelection, List<Integer>> filteredRecipients = new LinkedHashMap<>();
+    private ChunkFilter filter = new ChunkFilter(List.of());
     private @Nullable ClusterConfig plannedCluster;
 
     public ChunkCopier(NodeRuntime runtime, PeerLinks links) {
@@ -95,7 +95,6 @@ public final class ChunkCopier {
         filteredRecipients.clear();
         List<NodeConfig> sequencers = cluster.findNodes(Role.SEQUENCER);
         sequencers.forEach(sequencer -> wholeRecipients.add(sequencer.index()));
-        List<NodeConfig> roots = new RelayTree(cluster).findRoots();
         for (NodeConfig relay : cluster.findNodes(Role.RELAY)) {
             // Bytes cost less between two nodes of one machine than over the network.
             if (!relay.isLoopback()
@@ -104,16 +103,13 @@ public final class ChunkCopier {
                 continue;
             }
             BitSet ledgers = servedLedgers.get(relay.index());
-            if (ledgers == null || ledgers.cardinality() == cluster.ledgers().size()) {
+            RecordSelection selection = ledgers == null ? RecordSelection.ALL : RecordSelection.createForRelay(cluster, relay, ledgers);
+            if (selection.includesAll()) {
                 wholeRecipients.add(relay.index());
             } else {
-                filteredRecipients
-                        .computeIfAbsent(
-                                new ChunkFilter.Selection(ledgers, roots.contains(relay)), _ -> new ArrayList<>())
-                        .add(relay.index());
+                filteredRecipients.computeIfAbsent(selection, _ -> new ArrayList<>()).add(relay.index());
             }
         }
-        filter = new ChunkFilter(
-                List.copyOf(filteredRecipients.keySet()), cluster.ledgers().size());
+        filter = new ChunkFilter(List.copyOf(filteredRecipients.keySet()));
     }
 }

@@ -15,10 +15,7 @@ import java.util.stream.IntStream;
  * Makes the copies of a chunk for relays that serve only some ledgers, in one pass over its records. A copy has a gap, as
  * {@link Slice#visitRecords} describes, in place of each run of records that its relays do not need.
  */
-final class ChunkFilter {
-    /** What a relay needs: the records of ledgers and, for a root, every multi-ledger record. */
-    record Selection(BitSet ledgers, boolean isRoot) {}
-
+public final class ChunkFilter {
     private static final class Output {
         final ByteWriter records = new ByteWriter();
 
@@ -26,31 +23,36 @@ final class ChunkFilter {
         long lastNumber;
     }
 
-    private final List<Selection> selections;
+    private final List<RecordSelection> selections;
     private final Output[] outputs;
     private final Output[] rootOutputs;
     private final Output[][] outputsByLedger;
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
-    private final BitSet chunkLedgers = new BitSet();
 
-    ChunkFilter(List<Selection> selections, int ledgerCount) {
+    public ChunkFilter(List<RecordSelection> selections) {
         this.selections = selections;
         outputs = new Output[selections.size()];
         Arrays.setAll(outputs, _ -> new Output());
-        rootOutputs = findOutputs(Selection::isRoot);
+        rootOutputs = findOutputs(RecordSelection::isRoot);
+        int ledgerCount = selections.stream().mapToInt(selection -> selection.omittedLedgers().length()).max().orElse(0);
         outputsByLedger = new Output[ledgerCount][];
-        Arrays.setAll(outputsByLedger, ledger -> findOutputs(selection -> selection.ledgers.get(ledger)));
+        Arrays.setAll(outputsByLedger, ledger -> findOutputs(selection -> !selection.omittedLedgers().get(ledger)));
     }
 
-    /** Returns a copy for each selection. The copies are valid until the next call. */
-    List<ChunkCopy> createCopies(ChunkCopy original) {
-        Batch.Chunk chunk = original.chunk();
-        chunkLedgers.clear();
+    /** Returns the records of chunk for the first selection, which are valid until the next call. */
+    ByteWriter filterRecords(Batch.Chunk chunk) {
         for (Output output : outputs) {
             output.records.clear();
             output.lastNumber = 0;
         }
         Slice.visitRecords(chunk, 0, participants, this::addRecord);
+        return outputs[0].records;
+    }
+
+    /** Returns a copy for each selection. The copies are valid until the next call. */
+    List<ChunkCopy> createCopies(ChunkCopy original) {
+        Batch.Chunk chunk = original.chunk();
+        filterRecords(chunk);
         int checksum = original.computeId().checksum();
         var copies = new ArrayList<ChunkCopy>();
         for (int index = 0; index < outputs.length; index++) {
@@ -62,15 +64,14 @@ final class ChunkFilter {
                     records.getArray(),
                     0,
                     records.getLength());
-            var omittedLedgers = (BitSet) chunkLedgers.clone();
-            omittedLedgers.andNot(selections.get(index).ledgers);
+            BitSet omittedLedgers = selections.get(index).omittedLedgers();
             int checksumDifference = checksum ^ ChunkId.computeFrom(filtered).checksum();
             copies.add(new ChunkCopy(original.recipients(), filtered, omittedLedgers, checksumDifference));
         }
         return copies;
     }
 
-    private Output[] findOutputs(Predicate<Selection> isIncluded) {
+    private Output[] findOutputs(Predicate<RecordSelection> isIncluded) {
         return IntStream.range(0, outputs.length)
                 .filter(index -> isIncluded.test(selections.get(index)))
                 .mapToObj(index -> outputs[index])
@@ -79,8 +80,8 @@ final class ChunkFilter {
 
     private void addRecord(long number, byte[] bytes, int offset, int length, int participantCount) {
         for (int index = 0; index < participantCount; index++) {
-            chunkLedgers.set(participants[index]);
-            copyRecord(outputsByLedger[participants[index]], number, bytes, offset, length);
+            int ledger = participants[index];
+            copyRecord(ledger < outputsByLedger.length ? outputsByLedger[ledger] : outputs, number, bytes, offset, length);
         }
         if (participantCount > 1) {
             copyRecord(rootOutputs, number, bytes, offset, length);

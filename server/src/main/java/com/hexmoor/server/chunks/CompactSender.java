@@ -1,5 +1,6 @@
 package com.hexmoor.server.chunks;
 
+import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
@@ -17,6 +18,7 @@ public final class CompactSender {
     private final NodeRuntime runtime;
     private final ChunkCache cache;
     private final ByteWriter out = new ByteWriter();
+    private final ByteWriter literal = new ByteWriter();
     private final ByteWriter lengthField = new ByteWriter(16);
     private long omittedBytes;
 
@@ -29,27 +31,31 @@ public final class CompactSender {
 
     /** Sends message, which has an encoded {@link Batch} at each of the ascending batchOffsets. */
     public void sendMessage(Link link, ByteWriter message, IntArrayList batchOffsets) {
+        sendMessage(link, message, batchOffsets, null);
+    }
+
+    /** Like {@link #sendMessage(Link, ByteWriter, IntArrayList)}; filter selects among the records that are not sent by id. */
+    public void sendMessage(Link link, ByteWriter message, IntArrayList batchOffsets, @Nullable ChunkFilter filter) {
         byte[] bytes = message.getArray();
         int literalOffset = 0;
         out.clear().writeByte(MessageType.COMPACT);
-        for (int index = 0; index < batchOffsets.size() && !cache.isEmpty(); index++) {
+        for (int index = 0; index < batchOffsets.size() && (filter != null || !cache.isEmpty()); index++) {
             int batchOffset = batchOffsets.getInt(index);
             Batch batch = Batch.decode(new ByteReader().wrap(bytes, batchOffset, message.getLength() - batchOffset));
             for (Batch.Chunk chunk : batch.chunks()) {
                 ChunkId id = ChunkId.computeFrom(chunk);
+                // The byte count is replaced too, because a relay's records may be fewer.
+                int countOffset = chunk.offset() - lengthField.clear().writeVarint(chunk.length()).getLength();
                 if (wasSentTo(link.getPeer(), id)) {
-                    // The byte count is omitted too, because a relay's copy may be shorter.
-                    writeLiteral(
-                            bytes,
-                            literalOffset,
-                            chunk.offset()
-                                    - lengthField
-                                            .clear()
-                                            .writeVarint(chunk.length())
-                                            .getLength());
+                    writeLiteral(bytes, literalOffset, countOffset);
                     id.encode(out);
                     literalOffset = chunk.offset() + chunk.length();
                     omittedBytes += chunk.length();
+                } else if (filter != null) {
+                    ByteWriter records = filter.filterRecords(chunk);
+                    literal.writeBytes(bytes, literalOffset, countOffset - literalOffset);
+                    literal.writeVarint(records.getLength()).writeBytes(records);
+                    literalOffset = chunk.offset() + chunk.length();
                 }
             }
         }
@@ -83,6 +89,8 @@ public final class CompactSender {
     }
 
     private void writeLiteral(byte[] bytes, int fromOffset, int toOffset) {
-        out.writeVarint(toOffset - fromOffset).writeBytes(bytes, fromOffset, toOffset - fromOffset);
+        literal.writeBytes(bytes, fromOffset, toOffset - fromOffset);
+        out.writeVarint(literal.getLength()).writeBytes(literal);
+        literal.clear();
     }
 }

@@ -49,7 +49,7 @@ final class FeedServer {
         role = createRole(context, feeds, start.position());
         exchange = role.getExchange();
         peers = new LedgerPeers(
-                context.runtime(), feeds, role, () -> receivedCursor.position(), context.assembler()::requireLedgers);
+                context.runtime(), feeds, role, () -> receivedCursor.position(), context.onServedLedgersChanged());
         balances = new BalanceRouter(context.gateways(), peers::findReader, limits);
         sender = new FeedSender(context, peers, window, balances);
     }

@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.server.chunks.RecordSelection;
+import java.util.BitSet;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
@@ -22,6 +24,11 @@ final class LogSubscription {
 
     private final NodeRuntime runtime;
     private final List<NodeConfig> sequencers;
+    private BitSet requiredLedgers = new BitSet();
+
+    /** The ledgers that the present subscriptions may lack. */
+    private final BitSet omittedLedgers = new BitSet();
+
     private int sequencerIndex = -1;
     private @Nullable Link link;
     private long timeoutNanos;
@@ -49,6 +56,18 @@ final class LogSubscription {
 
     boolean isLive(long nowNanos) {
         return nowNanos < liveUntilNanos;
+    }
+
+    /** From now on, receives only batches that have every record of ledgers, which must not change. */
+    void requireLedgers(BitSet ledgers) {
+        requiredLedgers = ledgers;
+        if (omittedLedgers.intersects(ledgers)) {
+            omittedLedgers.clear();
+            // The next subscription goes to the same sequencer.
+            sequencerIndex -= link == null ? 0 : 1;
+            closeLink();
+            closeProbe();
+        }
     }
 
     /** Records a message on from, and returns whether its batches are to be used. */
@@ -117,7 +136,9 @@ final class LogSubscription {
 
     private Link subscribe(int index, long afterPosition) {
         Link opened = runtime.connect(sequencers.get(index).index());
-        opened.send(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition));
+        RecordSelection selection = RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
+        omittedLedgers.or(selection.omittedLedgers());
+        opened.send(selection.encode(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition)));
         return opened;
     }
 

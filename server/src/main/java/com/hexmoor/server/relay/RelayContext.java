@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import java.util.BitSet;
+import java.util.function.Consumer;
 import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -8,19 +10,19 @@ import com.hexmoor.server.runtime.PeerLinks;
 /** The parts of a relay that outlive a {@link FeedServer}. */
 record RelayContext(
         NodeRuntime runtime,
-        MessageAssembler assembler,
+        Consumer<BitSet> onServedLedgersChanged,
         RelayLimits limits,
         TickPolicy ticks,
         StageTimes stages,
         Gateways gateways,
         PeerLinks rootLinks,
         BackgroundQueue slicer) {
-    static RelayContext createFrom(NodeRuntime runtime, MessageAssembler assembler) {
+    static RelayContext createFrom(NodeRuntime runtime, Consumer<BitSet> onServedLedgersChanged) {
         RelayLimits limits = RelayLimits.computeFrom(runtime);
         var ticks = new TickPolicy(runtime.getCluster());
         return new RelayContext(
                 runtime,
-                assembler,
+                onServedLedgersChanged,
                 limits,
                 ticks,
                 new StageTimes(runtime, ticks),

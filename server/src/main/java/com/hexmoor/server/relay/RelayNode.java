@@ -38,9 +38,12 @@ public final class RelayNode implements Node {
     public RelayNode(NodeRuntime runtime) {
         this.runtime = runtime;
         assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
-        context = RelayContext.createFrom(runtime, assembler);
-        gateways = context.gateways();
         log = new LogSubscription(runtime);
+        context = RelayContext.createFrom(runtime, ledgers -> {
+            assembler.requireLedgers(ledgers);
+            log.requireLedgers(ledgers);
+        });
+        gateways = context.gateways();
         server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric(

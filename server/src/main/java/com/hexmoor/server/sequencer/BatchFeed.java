@@ -1,5 +1,8 @@
 package com.hexmoor.server.sequencer;
 
+import com.hexmoor.server.chunks.ChunkFilter;
+import com.hexmoor.server.chunks.RecordSelection;
+import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.chunks.CompactSender;
@@ -27,12 +30,14 @@ final class BatchFeed {
 
     private static final class Subscription {
         final Link link;
+        final @Nullable ChunkFilter filter;
         long sentPosition;
         long nextHeartbeatNanos;
         boolean isReading;
         boolean isEnded;
 
-        Subscription(Link link, long afterPosition) {
+        Subscription(Link link, long afterPosition, RecordSelection selection) {
+            filter = selection.includesAll() ? null : new ChunkFilter(List.of(selection));
             this.link = link;
             sentPosition = afterPosition;
         }
@@ -56,8 +61,8 @@ final class BatchFeed {
     }
 
     /** Starts a subscription, replacing any earlier one on link. */
-    void subscribe(Link link, long afterPosition) {
-        subscriptions.put(link, new Subscription(link, afterPosition));
+    void subscribe(Link link, ByteReader message) {
+        subscriptions.put(link, new Subscription(link, message.readVarint(), RecordSelection.decode(message)));
     }
 
     void onClosed(Link link) {
@@ -140,7 +145,7 @@ final class BatchFeed {
                 out.writeBytes(payload.getArray(), payload.getOffset(), payload.getRemaining());
             }
         }
-        sender.sendMessage(subscription.link, out, batchOffsets);
+        sender.sendMessage(subscription.link, out, batchOffsets, subscription.filter);
         subscription.sentPosition = entries.getLast().getPosition();
     }
 

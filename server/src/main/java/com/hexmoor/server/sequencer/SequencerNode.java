@@ -85,7 +85,7 @@ public final class SequencerNode implements Node {
             gateways.onMessage(link, type, message);
         } else {
             switch (type) {
-                case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message.readVarint());
+                case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);

@@ -1,5 +1,18 @@
 package com.hexmoor.server.chunks;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +48,33 @@ class CompactSenderTest {
         }
 
         checkSentInFull(copy);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2 5 6", "true, 2 4 5 6"})
+    void aRelayGetsOnlyTheRecordsOfItsSelection(boolean isRoot, String expectedPositions) {
+        var records = new ByteWriter();
+        // Ledger 3 was added after the relay made its selection.
+        for (int[] ledgers : new int[][] {{0, 0}, {1, 1}, {2, 2}, {0, 2}, {2, 1}, {3, 3}, {0, 0}}) {
+            var payload = new ByteWriter().writeVarint(1);
+            OperationCodec.encode(new Operation().resetTransfer(0, 1).addLeg(ledgers[0], 1, -1).addLeg(ledgers[1], 2, 1), payload);
+            records.writeSizedBytes(payload.toByteArray());
+        }
+        var chunk = new Batch.Chunk(7, 1, 7, records.getArray(), 0, records.getLength());
+        var message = new ByteWriter().writeByte(MessageType.BATCHES);
+        new Batch(LogCursor.START, new LogCursor(7, 99), 1000, List.of(chunk)).encode(message);
+        var batchOffsets = new IntArrayList();
+        batchOffsets.addInt(1);
+        var filter = new ChunkFilter(List.of(new RecordSelection(BitSet.valueOf(new long[] {0b101}), isRoot)));
+
+        channel.sender.sendMessage(channel.toReceiver, message, batchOffsets, filter);
+        channel.deliverSenderMessages();
+
+        var delivered = new ByteReader(channel.deliveredMessages.getFirst());
+        delivered.readByte();
+        var positions = new ArrayList<String>();
+        Slice.visitRecords(Batch.decode(delivered), new int[2], (position, _, _, _, _) -> positions.add(Long.toString(position)));
+        assertThat(String.join(" ", positions)).isEqualTo(expectedPositions);
     }
 
     private void checkSentInFull(ChunkCopy copy) {

@@ -91,6 +91,22 @@ class LeafRelayTest {
         }
     }
 
+    /** The gateway would fetch the repeat's outcome only after 300 ms. */
+    @Test
+    void repeatOfAnUndecidedTransferIsAnsweredWithItsOriginal() {
+        var cluster = startWithTwoLeaves();
+        List<SimulatedMachine> replicas = cluster.context.findMachines(node -> node.ledgers().contains(1));
+        replicas.forEach(SimulatedMachine::pause);
+        Transfer transfer = cluster.workload.getGenerator().createPairTransfer(List.of("USD", "EUR"), AccountUniverse.FUNDED_ACCOUNTS);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.workload.submitOperations(cluster.workload.getAdmin(), List.of(transfer));
+            cluster.context.getScheduler().runFor(20 * MILLISECOND);
+        }
+        assertThat(cluster.workload.getCalls().getLast().isFinished()).isFalse();
+        replicas.forEach(SimulatedMachine::resume);
+        cluster.requireFinished(20 * MILLISECOND);
+    }
+
     @Test
     void readsAcrossLeavesAgreeOnAPositionWhileTheLogAdvances() {
         var cluster = startWithTwoLeaves();
