@@ -1,5 +1,7 @@
 # The root relay's time per transfer
 
+The evaluator measured here has since been replaced; see [relay-sharding.md](relay-sharding.md#the-evaluator).
+
 **Problem.** `tight-makers` saturated at 924,000/s on the reference cluster, and a profile at a lower rate pointed to the
 root relay's node thread ([cluster-latency.md](cluster-latency.md)). Nothing below ran on that cluster.
 

@@ -1,5 +1,7 @@
 # One tree of relays for each zone
 
+Leaves have since become relays of their own; see [relay-sharding.md](relay-sharding.md).
+
 **Problem.** On the test machines a small message costs 50 to 95 us of CPU. An earlier probe of one exchange among 40
 one-core machines measured:
 

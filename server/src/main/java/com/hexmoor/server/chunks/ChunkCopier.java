@@ -3,7 +3,6 @@ package com.hexmoor.server.chunks;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -103,11 +102,14 @@ public final class ChunkCopier {
                 continue;
             }
             BitSet ledgers = servedLedgers.get(relay.index());
-            RecordSelection selection = ledgers == null ? RecordSelection.ALL : RecordSelection.createForRelay(cluster, relay, ledgers);
+            RecordSelection selection =
+                    ledgers == null ? RecordSelection.ALL : RecordSelection.createForRelay(cluster, relay, ledgers);
             if (selection.includesAll()) {
                 wholeRecipients.add(relay.index());
             } else {
-                filteredRecipients.computeIfAbsent(selection, _ -> new ArrayList<>()).add(relay.index());
+                filteredRecipients
+                        .computeIfAbsent(selection, _ -> new ArrayList<>())
+                        .add(relay.index());
             }
         }
         filter = new ChunkFilter(List.copyOf(filteredRecipients.keySet()));

@@ -34,9 +34,14 @@ public final class ChunkFilter {
         outputs = new Output[selections.size()];
         Arrays.setAll(outputs, _ -> new Output());
         rootOutputs = findOutputs(RecordSelection::isRoot);
-        int ledgerCount = selections.stream().mapToInt(selection -> selection.omittedLedgers().length()).max().orElse(0);
+        int ledgerCount = selections.stream()
+                .mapToInt(selection -> selection.omittedLedgers().length())
+                .max()
+                .orElse(0);
         outputsByLedger = new Output[ledgerCount][];
-        Arrays.setAll(outputsByLedger, ledger -> findOutputs(selection -> !selection.omittedLedgers().get(ledger)));
+        Arrays.setAll(
+                outputsByLedger,
+                ledger -> findOutputs(selection -> !selection.omittedLedgers().get(ledger)));
     }
 
     /** Returns the records of chunk for the first selection, which are valid until the next call. */
@@ -81,7 +86,8 @@ public final class ChunkFilter {
     private void addRecord(long number, byte[] bytes, int offset, int length, int participantCount) {
         for (int index = 0; index < participantCount; index++) {
             int ledger = participants[index];
-            copyRecord(ledger < outputsByLedger.length ? outputsByLedger[ledger] : outputs, number, bytes, offset, length);
+            copyRecord(
+                    ledger < outputsByLedger.length ? outputsByLedger[ledger] : outputs, number, bytes, offset, length);
         }
         if (participantCount > 1) {
             copyRecord(rootOutputs, number, bytes, offset, length);

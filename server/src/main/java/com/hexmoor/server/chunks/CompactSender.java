@@ -1,6 +1,5 @@
 package com.hexmoor.server.chunks;
 
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
@@ -9,6 +8,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.MessageType;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a sequencer's messages without the records that the receiver has from a gateway. */
 public final class CompactSender {
@@ -45,7 +45,8 @@ public final class CompactSender {
             for (Batch.Chunk chunk : batch.chunks()) {
                 ChunkId id = ChunkId.computeFrom(chunk);
                 // The byte count is replaced too, because a relay's records may be fewer.
-                int countOffset = chunk.offset() - lengthField.clear().writeVarint(chunk.length()).getLength();
+                int countOffset = chunk.offset()
+                        - lengthField.clear().writeVarint(chunk.length()).getLength();
                 if (wasSentTo(link.getPeer(), id)) {
                     writeLiteral(bytes, literalOffset, countOffset);
                     id.encode(out);

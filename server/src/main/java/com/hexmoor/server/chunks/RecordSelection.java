@@ -6,6 +6,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
 import java.util.BitSet;
+
 /**
  * The records that a relay needs: those of every ledger but omittedLedgers and, for a root, all multi-ledger ones. A ledger
  * that is added later is therefore included. omittedLedgers must not change.
@@ -17,7 +18,8 @@ public record RecordSelection(BitSet omittedLedgers, boolean isRoot) {
         var omittedLedgers = new BitSet();
         omittedLedgers.set(0, cluster.ledgers().size());
         omittedLedgers.andNot(servedLedgers);
-        return new RecordSelection(omittedLedgers, new RelayTree(cluster).getRoot(relay.zone()).index() == relay.index());
+        return new RecordSelection(
+                omittedLedgers, new RelayTree(cluster).getRoot(relay.zone()).index() == relay.index());
     }
 
     /** Decodes the rest of a message; no bytes mean {@link #ALL}. */

@@ -1,13 +1,13 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.chunks.RecordSelection;
-import java.util.BitSet;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.chunks.RecordSelection;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.MessageType;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -136,9 +136,11 @@ final class LogSubscription {
 
     private Link subscribe(int index, long afterPosition) {
         Link opened = runtime.connect(sequencers.get(index).index());
-        RecordSelection selection = RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
+        RecordSelection selection =
+                RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
         omittedLedgers.or(selection.omittedLedgers());
-        opened.send(selection.encode(new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition)));
+        opened.send(selection.encode(
+                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition)));
         return opened;
     }
 

@@ -1,11 +1,10 @@
 package com.hexmoor.server.relay;
 
-import java.util.BitSet;
-import java.util.function.Consumer;
-import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import java.util.BitSet;
+import java.util.function.Consumer;
 
 /** The parts of a relay that outlive a {@link FeedServer}. */
 record RelayContext(

@@ -1,11 +1,10 @@
 package com.hexmoor.server.sequencer;
 
-import com.hexmoor.server.chunks.ChunkFilter;
-import com.hexmoor.server.chunks.RecordSelection;
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.chunks.ChunkFilter;
 import com.hexmoor.server.chunks.CompactSender;
+import com.hexmoor.server.chunks.RecordSelection;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.SegmentLog;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Streams committed batches to subscribed relays, from memory or, for a lagging relay, from the disk. */
 final class BatchFeed {

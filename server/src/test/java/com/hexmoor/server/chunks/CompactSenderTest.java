@@ -1,5 +1,8 @@
 package com.hexmoor.server.chunks;
 
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
@@ -9,15 +12,12 @@ import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.BitSet;
-import org.junit.jupiter.api.Test;
 
 /** The records that a receiver may lack are sent in full. All durations are on the simulated clock. */
 class CompactSenderTest {
@@ -57,7 +57,12 @@ class CompactSenderTest {
         // Ledger 3 was added after the relay made its selection.
         for (int[] ledgers : new int[][] {{0, 0}, {1, 1}, {2, 2}, {0, 2}, {2, 1}, {3, 3}, {0, 0}}) {
             var payload = new ByteWriter().writeVarint(1);
-            OperationCodec.encode(new Operation().resetTransfer(0, 1).addLeg(ledgers[0], 1, -1).addLeg(ledgers[1], 2, 1), payload);
+            OperationCodec.encode(
+                    new Operation()
+                            .resetTransfer(0, 1)
+                            .addLeg(ledgers[0], 1, -1)
+                            .addLeg(ledgers[1], 2, 1),
+                    payload);
             records.writeSizedBytes(payload.toByteArray());
         }
         var chunk = new Batch.Chunk(7, 1, 7, records.getArray(), 0, records.getLength());
@@ -73,7 +78,8 @@ class CompactSenderTest {
         var delivered = new ByteReader(channel.deliveredMessages.getFirst());
         delivered.readByte();
         var positions = new ArrayList<String>();
-        Slice.visitRecords(Batch.decode(delivered), new int[2], (position, _, _, _, _) -> positions.add(Long.toString(position)));
+        Slice.visitRecords(
+                Batch.decode(delivered), new int[2], (position, _, _, _, _) -> positions.add(Long.toString(position)));
         assertThat(String.join(" ", positions)).isEqualTo(expectedPositions);
     }
 

@@ -95,9 +95,12 @@ class LeafRelayTest {
     @Test
     void repeatOfAnUndecidedTransferIsAnsweredWithItsOriginal() {
         var cluster = startWithTwoLeaves();
-        List<SimulatedMachine> replicas = cluster.context.findMachines(node -> node.ledgers().contains(1));
+        List<SimulatedMachine> replicas =
+                cluster.context.findMachines(node -> node.ledgers().contains(1));
         replicas.forEach(SimulatedMachine::pause);
-        Transfer transfer = cluster.workload.getGenerator().createPairTransfer(List.of("USD", "EUR"), AccountUniverse.FUNDED_ACCOUNTS);
+        Transfer transfer = cluster.workload
+                .getGenerator()
+                .createPairTransfer(List.of("USD", "EUR"), AccountUniverse.FUNDED_ACCOUNTS);
         for (int attempt = 0; attempt < 2; attempt++) {
             cluster.workload.submitOperations(cluster.workload.getAdmin(), List.of(transfer));
             cluster.context.getScheduler().runFor(20 * MILLISECOND);
