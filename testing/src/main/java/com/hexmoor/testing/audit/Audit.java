@@ -48,6 +48,7 @@ public final class Audit implements AutoCloseable {
     private final HexmoorClient client;
     private final AuditWorkload workload;
     private final Recording recording = new Recording();
+    private final RestoreChecker restore = new RestoreChecker();
     private final Submitter submitter;
     private final ReadSender reader;
     private final LoadGenerator load;
@@ -86,11 +87,40 @@ public final class Audit implements AutoCloseable {
         stopLoad();
         AuditReport report = new AuditReport();
         report.addNote(load.describeLongestGap());
-        retryUntilFinal(report);
+        retryUntilFinal(selectRetryKeys(), submitter, recording, report);
         submitter.close();
         reader.close();
         report.addNote(recording.describeCounts());
-        new FinalCheck(client, options.recoveryTimeout(), report, diagnostics).checkRecording(recording, workload);
+        recording.reportCalls(report);
+        new FinalCheck(client, options.recoveryTimeout(), report, diagnostics)
+                .checkRecording(recording, workload, restore::acceptOriginal);
+        return report;
+    }
+
+    /**
+     * Checks an unused cluster that was restored from the audited one; call it after {@link #finish}. The replay includes
+     * retries of earlier operations, so it shows an id that the restore lost, or kept from beyond its position.
+     */
+    public AuditReport checkRestoredCluster(ClientConfig config) {
+        AuditReport report = new AuditReport();
+        Recording retries = new Recording();
+        ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
+        try (var restored = HexmoorClient.connect(config, callOptions.withTimeout(CONNECT_TIMEOUT));
+                var retrySubmitter = new Submitter(config, callOptions, workload, retries)) {
+            long restoredPosition = HexmoorClient.await(restored.readPosition());
+            report.addNote("restored position=" + restoredPosition + " of " + recording.getSeenPosition());
+            retryUntilFinal(selectRetryKeys(), retrySubmitter, retries, report);
+            report.addNote(retries.describeCounts());
+            var check = new FinalCheck(restored, options.recoveryTimeout(), report, diagnostics);
+            boolean isComplete = check.replayOrder(record -> {
+                if (record.position <= restoredPosition) {
+                    restore.compareRestored(record, report);
+                }
+            });
+            if (isComplete) {
+                check.checkReplicas();
+            }
+        }
         return report;
     }
 
@@ -108,22 +138,27 @@ public final class Audit implements AutoCloseable {
         loadEnd.join();
     }
 
-    /** Resends every submission without an answer, and a sample of all others, whose ids must still be known. */
-    private void retryUntilFinal(AuditReport report) {
+    /** Selects every submission without an answer, and a sample of all others, whose ids must still be known. */
+    private int[] selectRetryKeys() {
         int submissionCount = recording.getSubmissionCount();
         int stride = submissionCount / REPEATED_SAMPLE_COUNT + 1;
-        int[] keys = IntStream.range(0, submissionCount)
+        return IntStream.range(0, submissionCount)
                 .filter(submission -> recording.getResult(submission) == Recording.UNKNOWN
                         || (submission % stride == 0 && recording.getResult(submission) > 0))
                 .map(recording::getKey)
                 .toArray();
+    }
+
+    private void retryUntilFinal(int[] keys, Submitter sender, Recording results, AuditReport report) {
         diagnostics.println("load ended; retrying " + keys.length + " operations");
         diagnostics.flush();
         for (int start = 0; start < keys.length; start += RETRY_BATCH_SIZE) {
             int[] remaining = Arrays.copyOfRange(keys, start, Math.min(keys.length, start + RETRY_BATCH_SIZE));
             report.addChecks(Promise.RECOVERY, remaining.length);
             long deadlineNanos = System.nanoTime() + options.recoveryTimeout().toNanos();
-            for (remaining = retryOnce(remaining); remaining.length > 0; remaining = retryOnce(remaining)) {
+            for (remaining = retryOnce(remaining, sender, results);
+                    remaining.length > 0;
+                    remaining = retryOnce(remaining, sender, results)) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     report.addViolation(
                             Promise.RECOVERY,
@@ -135,18 +170,18 @@ public final class Audit implements AutoCloseable {
     }
 
     /** Returns the keys that got no final result. */
-    private int[] retryOnce(int[] keys) {
-        int firstSubmission = submitter.submitThroughLibrary(keys);
+    private int[] retryOnce(int[] keys, Submitter sender, Recording results) {
+        int firstSubmission = sender.submitThroughLibrary(keys);
         int endSubmission = firstSubmission + keys.length;
         long deadlineNanos = System.nanoTime() + options.callTimeout().toNanos();
         do {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         } while (System.nanoTime() - deadlineNanos < 0
                 && IntStream.range(firstSubmission, endSubmission)
-                        .anyMatch(submission -> recording.getResult(submission) == Recording.UNKNOWN));
+                        .anyMatch(submission -> results.getResult(submission) == Recording.UNKNOWN));
         return IntStream.range(firstSubmission, endSubmission)
-                .filter(submission -> recording.getResult(submission) <= 0)
-                .map(recording::getKey)
+                .filter(submission -> results.getResult(submission) <= 0)
+                .map(results::getKey)
                 .toArray();
     }
 }

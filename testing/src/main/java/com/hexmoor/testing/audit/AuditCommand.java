@@ -3,9 +3,11 @@ package com.hexmoor.testing.audit;
 import com.hexmoor.client.ClientConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,6 +49,12 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--recovery-timeout", description = "Seconds to wait for the cluster after the load.")
     int recoveryTimeoutSeconds = 300;
 
+    @Option(
+            names = "--restored",
+            description = "After the check, wait for client.toml in this directory, and check that restored cluster.")
+    @Nullable
+    Path restoredDirectory;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new AuditCommand())
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {
@@ -69,9 +77,22 @@ public final class AuditCommand implements Callable<Integer> {
         try (var audit = new Audit(ClientConfig.load(directory.resolve("client.toml")), options, diagnostics)) {
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));
-            AuditReport report = audit.finish();
-            command.commandLine().getOut().println(report);
-            return report.listViolatedPromises().isEmpty() ? 0 : 1;
+            boolean hasPassed = printReport(audit.finish());
+            if (restoredDirectory != null) {
+                Path clientFile = restoredDirectory.resolve("client.toml");
+                diagnostics.println("waiting for " + clientFile);
+                while (!Files.exists(clientFile)) {
+                    Thread.sleep(Duration.ofSeconds(1));
+                }
+                hasPassed &= printReport(audit.checkRestoredCluster(ClientConfig.load(clientFile)));
+            }
+            return hasPassed ? 0 : 1;
         }
+    }
+
+    /** Returns whether every promise held. */
+    private boolean printReport(AuditReport report) {
+        command.commandLine().getOut().println(report);
+        return report.listViolatedPromises().isEmpty();
     }
 }

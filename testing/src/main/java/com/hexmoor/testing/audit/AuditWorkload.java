@@ -34,12 +34,17 @@ final class AuditWorkload {
     private static final int EDGE_ACCOUNT_COUNT = 16;
     private static final int MAKER_COUNT = 3;
     private static final long LARGE_AMOUNT = Long.MAX_VALUE / 3;
+    private static final int UNORDERED_ID_PERIOD = 4;
+    private static final long VERSION_MASK = 0xF000;
+    private static final long VERSION_4 = 0x4000;
+    private static final long VERSION_7 = 0x7000;
 
     private final Population population;
     private final TransferGenerator generator;
     private final int ledgerCount;
     private final long runKey;
     private final long customerBalance;
+    private final long firstIdMillis;
     private final long firstEdgeAccount;
     private final long firstWitnessAccount;
     private final Operation scratch = new Operation();
@@ -54,6 +59,7 @@ final class AuditWorkload {
         this.runKey = runKey;
         population = new Population(Workload.TIGHT_MAKERS, ledgerCount, accountCount);
         generator = new TransferGenerator(population, runKey, runKey);
+        firstIdMillis = mixBits(runKey) >>> 20;
         firstEdgeAccount = 1L << 61 | mixBits(runKey) >>> 4;
         firstWitnessAccount = firstEdgeAccount + EDGE_ACCOUNT_COUNT + 1;
     }
@@ -105,17 +111,22 @@ final class AuditWorkload {
             case 4 -> fillUpdate(operation, new SplittableRandom(selector));
             default -> generator.fillTransfer(key, operation);
         }
-        // The id looks random, but findKey can recover the key from it.
-        operation.idLow = mixBits(runKey + key / 2);
-        operation.idHigh = appendValue(runKey, operation.idLow) ^ (key / 2);
+        // Most ids are ordered UUIDv7, and the others UUIDv4. findKey can recover the number from either.
+        long number = key / 2;
+        operation.idLow = computeIdLow(number);
+        operation.idHigh = number % UNORDERED_ID_PERIOD == 0
+                ? ((appendValue(runKey, operation.idLow) ^ (number << Integer.SIZE)) & ~VERSION_MASK) | VERSION_4
+                : (firstIdMillis + number) << Short.SIZE | VERSION_7;
         operation.collectParticipants();
     }
 
     /** Returns the key of operation, FOREIGN_ID if it has no id of this audit, or ALTERED_CONTENT. */
     int findKey(Operation operation) {
-        long number = appendValue(runKey, operation.idLow) ^ operation.idHigh;
+        long number = (operation.idHigh & VERSION_MASK) == VERSION_4
+                ? (appendValue(runKey, operation.idLow) ^ operation.idHigh) >>> Integer.SIZE
+                : (operation.idHigh >>> Short.SIZE) - firstIdMillis;
         boolean hasId = operation.type == Operation.TRANSFER || operation.type == Operation.UPDATE_ACCOUNT;
-        if (!hasId || operation.idLow != mixBits(runKey + number)) {
+        if (!hasId || operation.idLow != computeIdLow(number)) {
             return FOREIGN_ID;
         }
         long content = hashContent(operation);
@@ -126,6 +137,11 @@ final class AuditWorkload {
             }
         }
         return ALTERED_CONTENT;
+    }
+
+    /** The leading bits are the UUID's variant. */
+    private long computeIdLow(long number) {
+        return Long.MIN_VALUE | mixBits(runKey + number) >>> 2;
     }
 
     private void fillWitnessTransfer(Operation transfer, RandomGenerator random) {

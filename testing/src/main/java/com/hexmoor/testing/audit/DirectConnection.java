@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -54,13 +55,13 @@ final class DirectConnection implements ResultFrame.Handler, AutoCloseable {
         reader = Thread.ofPlatform().daemon().start(() -> runConnection(URI.create("tls://" + endpoint), tls));
     }
 
-    static SSLSocketFactory createSocketFactory(ClientConfig config) {
+    static SSLContext createTlsContext(ClientConfig config) {
         SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
         if (config.caFile() != null) {
             builder.trustManager(config.caFile().toFile());
         }
         try {
-            return ((JdkSslContext) builder.build()).context().getSocketFactory();
+            return ((JdkSslContext) builder.build()).context();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

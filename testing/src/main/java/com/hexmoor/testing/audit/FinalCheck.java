@@ -1,5 +1,6 @@
 package com.hexmoor.testing.audit;
 
+import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.Mismatches;
 import com.hexmoor.cli.verify.OrderVerifier;
 import com.hexmoor.cli.verify.ReplicaVerifier;
@@ -11,6 +12,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Reads the published order and every replica from a cluster that may still be recovering, and runs the checkers. */
@@ -31,24 +33,15 @@ final class FinalCheck {
         this.diagnostics = diagnostics;
     }
 
-    void checkRecording(Recording recording, AuditWorkload workload) {
+    void checkRecording(Recording recording, AuditWorkload workload, Consumer<LogRecord> onRecord) {
         var results = new ResultChecker(recording, workload, executor, report);
         var reads = new ObservationChecker(recording.listObservations(), executor, report);
-        var order = new OrderVerifier(client, 0, executor, report.getViolations(Promise.SERIAL_ORDER), record -> {
+        boolean isComplete = replayOrder(record -> {
             results.acceptRecord(record);
             reads.acceptRecord(record);
+            onRecord.accept(record);
         });
-        try {
-            long endPosition = callWithRetries(() -> HexmoorClient.await(client.readPosition()));
-            report.addChecks(Promise.SERIAL_ORDER, callWithRetries(() -> {
-                order.verifyThrough(endPosition, diagnostics);
-                return endPosition;
-            }));
-        } catch (HexmoorException e) {
-            report.addViolation(Promise.RECOVERY, "the published order cannot be read: " + e.getMessage());
-            return;
-        } catch (IllegalStateException gap) {
-            report.addViolation(Promise.SERIAL_ORDER, String.valueOf(gap.getMessage()));
+        if (!isComplete) {
             return;
         }
         results.finish();
@@ -60,15 +53,38 @@ final class FinalCheck {
                         "account " + opening.account + " of ledger " + opening.ledger + " is lost");
             }
         });
+        checkReplicas();
+    }
+
+    /** Returns whether the whole published order was read. */
+    boolean replayOrder(Consumer<LogRecord> onRecord) {
+        var order = new OrderVerifier(client, 0, executor, report.getViolations(Promise.SERIAL_ORDER), onRecord);
         try {
-            checkReplicas();
+            long endPosition = callWithRetries(() -> HexmoorClient.await(client.readPosition()));
+            report.addChecks(Promise.SERIAL_ORDER, callWithRetries(() -> {
+                order.verifyThrough(endPosition, diagnostics);
+                return endPosition;
+            }));
+        } catch (HexmoorException e) {
+            report.addViolation(Promise.RECOVERY, "the published order cannot be read: " + e.getMessage());
+            return false;
+        } catch (IllegalStateException gap) {
+            report.addViolation(Promise.SERIAL_ORDER, String.valueOf(gap.getMessage()));
+            return false;
+        }
+        return true;
+    }
+
+    void checkReplicas() {
+        try {
+            compareReplicas();
         } catch (HexmoorException e) {
             report.addViolation(Promise.RECOVERY, "the replicas cannot be read: " + e.getMessage());
         }
     }
 
     /** Repeats the comparison until every replica answers. A difference in any attempt is a violation. */
-    private void checkReplicas() {
+    private void compareReplicas() {
         long deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
         while (true) {
             Mismatches mismatches = new Mismatches();

@@ -56,7 +56,7 @@ final class LoadGenerator implements Runnable {
             }
             if (elapsedSeconds >= second + 1) {
                 second = (long) elapsedSeconds;
-                reader.sendTotalsRead();
+                reader.sendScans();
                 reportSecond(second);
             }
             LockSupport.parkNanos(tickNanos);

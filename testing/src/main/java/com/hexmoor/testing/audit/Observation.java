@@ -16,6 +16,8 @@ record Observation(long seenPosition, Request request, Reply reply, boolean isWi
             case Reply.Balances balances -> balances.position();
             case Reply.Totals totals -> totals.position();
             case Reply.Records records -> records.position();
+            case Reply.Statement statement -> statement.position();
+            case Reply.Accounts accounts -> accounts.position();
             default -> 0;
         };
     }

@@ -21,22 +21,29 @@ final class ObservationChecker {
 
     private final SerialExecutor executor;
     private final AuditReport report;
+    private final StatementChecker statements;
+    private final AccountPageChecker accountPages;
     private final PriorityQueue<PendingCheck> pending =
             new PriorityQueue<>(Comparator.comparingLong(PendingCheck::position));
 
     ObservationChecker(List<Observation> observations, SerialExecutor executor, AuditReport report) {
         this.executor = executor;
         this.report = report;
+        statements = new StatementChecker(executor, report);
+        accountPages = new AccountPageChecker(executor, report);
         observations.forEach(this::addObservation);
     }
 
     void acceptRecord(LogRecord record) {
+        statements.acceptRecord(record);
+        accountPages.acceptRecord(record);
         while (!pending.isEmpty() && pending.element().position() <= record.position) {
             pending.remove().compare().accept(record);
         }
     }
 
     void finish() {
+        statements.finish();
         for (PendingCheck check : pending) {
             report.addViolation(
                     check.promise(), "a read saw position " + check.position() + ", which is not published");
@@ -55,12 +62,30 @@ final class ObservationChecker {
                 pending.add(new PendingCheck(position, Promise.PREFIX_READS, _ -> compareBalances(request, balances)));
             }
             case Reply.Totals totals -> {
-                checkFreshness(read, Request.LATEST);
+                checkPosition(read, ((Request.ReadTotals) read.request()).position(), Promise.CONSERVED_TOTALS);
                 pending.add(new PendingCheck(position, Promise.CONSERVED_TOTALS, _ -> compareTotals(totals)));
+            }
+            case Reply.Statement statement -> {
+                checkFreshness(read, Request.LATEST);
+                statements.addStatement((Request.ReadStatement) read.request(), statement);
+            }
+            case Reply.Accounts page -> {
+                var request = (Request.ListAccounts) read.request();
+                checkPosition(read, request.position(), Promise.ACCOUNT_PAGES);
+                pending.add(new PendingCheck(
+                        position, Promise.ACCOUNT_PAGES, _ -> accountPages.comparePage(request, page)));
             }
             case Reply.Records records -> addRecords(read, records.page());
             default ->
                 report.addViolation(Promise.STABLE_RECORDS, "an acknowledged id is not found: " + read.request());
+        }
+    }
+
+    private void checkPosition(Observation read, long requestedPosition, Promise promise) {
+        if (requestedPosition == Request.LATEST) {
+            checkFreshness(read, Request.LATEST);
+        } else if (read.getPosition() != requestedPosition) {
+            report.addViolation(promise, read.request() + " is answered at position " + read.getPosition());
         }
     }
 
@@ -156,7 +181,7 @@ final class ObservationChecker {
         }
     }
 
-    private static long hashRecord(Operation operation, int outcome, long timeMillis, long originalPosition) {
+    static long hashRecord(Operation operation, int outcome, long timeMillis, long originalPosition) {
         long hash = Fingerprints.appendValue(Fingerprints.hashContent(operation), outcome);
         return Fingerprints.appendValue(Fingerprints.appendValue(hash, timeMillis), originalPosition);
     }

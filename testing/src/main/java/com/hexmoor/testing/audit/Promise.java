@@ -15,6 +15,10 @@ public enum Promise {
     LINEARIZABLE_READS("a default read reflects all that was seen before it", "reads"),
     MONOTONIC_READS("a read with min_position never goes backwards", "reads"),
     STABLE_RECORDS("lookups and log pages equal the final published order", "records"),
+    STATEMENTS("a statement lists exactly its account's committed transfers", "statements"),
+    ACCOUNT_PAGES("an account page equals serial execution through its position", "pages"),
+    VALID_RESPONSES("a valid call gets its answer or a retryable error", "calls"),
+    RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),
     RECOVERY("after the faults, every retry is final and every replica answers", "retries");
 

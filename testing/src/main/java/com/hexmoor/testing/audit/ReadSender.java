@@ -4,6 +4,7 @@ import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -12,7 +13,11 @@ import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * Sends and records reads. Each goes to a random gateway, through a client that cannot fail over, so that a gateway
@@ -20,12 +25,18 @@ import java.util.SplittableRandom;
  */
 final class ReadSender implements AutoCloseable {
     private static final int LOG_PAGE_RECORDS = 20;
+    private static final int PAGE_LIMIT = 50;
+    private static final int STATEMENT_PAGE_COUNT = 6;
 
     private final AuditWorkload workload;
     private final Recording recording;
     private final List<HexmoorClient> clients = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
     private final Operation operation = new Operation();
+    private final long startMillis = System.currentTimeMillis();
+    private final HttpGateways httpGateways;
+    private final HttpReader http;
+    private volatile boolean isClosing;
 
     ReadSender(ClientConfig config, ClientOptions options, AuditWorkload workload, Recording recording) {
         this.workload = workload;
@@ -35,12 +46,14 @@ final class ReadSender implements AutoCloseable {
             clients.add(HexmoorClient.connect(config.withEndpoints(List.of(endpoint)), connectOptions)
                     .withTimeout(options.timeout()));
         }
+        httpGateways = new HttpGateways(config, options.timeout());
+        http = new HttpReader(httpGateways, clients.getFirst().getLedgers());
     }
 
     void sendRandomRead() {
         // The result is fetched first, so that seenPosition covers it.
         int submission = sampleSubmission();
-        boolean isAcknowledged = recording.getResult(submission) > 0;
+        long result = recording.getResult(submission);
         long seenPosition = recording.getSeenPosition();
         long minPosition = seenPosition > 0 && random.nextBoolean() ? seenPosition : Request.LATEST;
         workload.fillOperation(recording.getKey(submission), operation);
@@ -48,26 +61,39 @@ final class ReadSender implements AutoCloseable {
         if (kind < 30) {
             List<AccountKey> witnesses = workload.listWitnessAccounts(random.nextInt(workload.getLedgerCount()));
             sendRequest(seenPosition, new Request.ReadBalances(minPosition, witnesses), true);
-        } else if (kind < 40 && isAcknowledged) {
+        } else if (kind < 40 && result > 0) {
             int ledger = operation.participants[random.nextInt(operation.participantCount)];
             var lookup = new Request.LookupTransfer(minPosition, ledger, operation.idHigh, operation.idLow, "");
             sendRequest(seenPosition, lookup, false);
         } else if (kind == 40) {
-            long fromPosition = Math.max(1, seenPosition - LOG_PAGE_RECORDS / 2);
+            long fromPosition = Math.max(
+                    1, random.nextBoolean() ? seenPosition - LOG_PAGE_RECORDS / 2 : samplePosition(seenPosition));
             sendRequest(seenPosition, new Request.ReadLog(fromPosition, LOG_PAGE_RECORDS), false);
+        } else if (kind == 41
+                && Recording.getOutcome(result) == Outcome.COMMITTED
+                && operation.type == Operation.TRANSFER) {
+            sendStatementRead(seenPosition);
         } else {
             sendRequest(seenPosition, new Request.ReadBalances(minPosition, sampleAccounts()), false);
         }
     }
 
-    void sendTotalsRead() {
-        var request = new Request.ReadTotals(Request.LATEST, random.nextInt(workload.getLedgerCount()), "");
-        sendRequest(recording.getSeenPosition(), request, false);
+    /** Reads one ledger's totals, and a page of accounts. */
+    void sendScans() {
+        long seenPosition = recording.getSeenPosition();
+        int ledger = random.nextInt(workload.getLedgerCount());
+        sendRequest(seenPosition, new Request.ReadTotals(samplePosition(seenPosition), ledger, ""), false);
+        AccountKey key = sampleAccounts().getFirst();
+        long firstAccount = random.nextBoolean() ? 0 : key.account();
+        var page = new Request.ListAccounts(samplePosition(seenPosition), key.ledger(), firstAccount, PAGE_LIMIT, "");
+        sendRequest(seenPosition, page, false);
     }
 
     /** No read is recorded after this returns. */
     @Override
     public void close() {
+        isClosing = true;
+        httpGateways.close();
         clients.forEach(HexmoorClient::close);
     }
 
@@ -92,9 +118,73 @@ final class ReadSender implements AutoCloseable {
         return accounts;
     }
 
+    /** Reads the account of a leg of the current operation, from the start or from a random time of the load. */
+    private void sendStatementRead(long seenPosition) {
+        int leg = random.nextInt(operation.legCount);
+        long spanMillis = Math.max(1, System.currentTimeMillis() - startMillis);
+        long timeMillis = startMillis + random.nextLong(spanMillis);
+        var request = new Request.ReadStatement(
+                Request.LATEST,
+                operation.legLedgers[leg],
+                operation.legAccounts[leg],
+                random.nextInt(4) == 0 ? 0 : timeMillis,
+                random.nextBoolean() ? Long.MAX_VALUE : timeMillis + 1 + random.nextLong(spanMillis),
+                "",
+                random.nextInt(1, PAGE_LIMIT));
+        recordReply(seenPosition, request, readPages(request, STATEMENT_PAGE_COUNT), false);
+    }
+
+    /** Joins up to pageCount pages, each from a random gateway. */
+    private CompletableFuture<Reply> readPages(Request.ReadStatement request, int pageCount) {
+        return callRandomGateway(request).thenCompose(reply -> {
+            var page = (Reply.Statement) reply;
+            if (pageCount == 1 || page.nextCursor().isEmpty()) {
+                return CompletableFuture.completedFuture(reply);
+            }
+            var next = new Request.ReadStatement(
+                    request.minPosition(),
+                    request.ledger(),
+                    request.account(),
+                    request.fromTimeMillis(),
+                    request.toTimeMillis(),
+                    page.nextCursor(),
+                    request.limit());
+            return readPages(next, pageCount - 1).thenApply(nextReply -> {
+                var rest = (Reply.Statement) nextReply;
+                List<Reply.Entry> entries = Stream.concat(page.entries().stream(), rest.entries().stream())
+                        .toList();
+                return new Reply.Statement(rest.position(), entries, rest.nextCursor());
+            });
+        });
+    }
+
+    /** Returns LATEST or any position through seenPosition. */
+    private long samplePosition(long seenPosition) {
+        return seenPosition == 0 || random.nextInt(3) == 0 ? Request.LATEST : 1 + random.nextLong(seenPosition);
+    }
+
     private void sendRequest(long seenPosition, Request request, boolean isWitness) {
-        HexmoorClient client = clients.get(random.nextInt(clients.size()));
-        client.sendRequest(request, Reply.class).whenComplete((reply, error) -> {
+        recordReply(seenPosition, request, callRandomGateway(request), isWitness);
+    }
+
+    /** Thread-safe. */
+    private CompletableFuture<Reply> callRandomGateway(Request request) {
+        int gateway = ThreadLocalRandom.current().nextInt(clients.size());
+        Optional<CompletableFuture<Reply>> httpCall =
+                ThreadLocalRandom.current().nextInt(4) == 0 ? http.sendRequest(gateway, request) : Optional.empty();
+        String call = (httpCall.isPresent() ? "HTTP " : "") + request.getClass().getSimpleName();
+        return httpCall.orElseGet(() -> clients.get(gateway).sendRequest(request, Reply.class))
+                .whenComplete((_, error) -> {
+                    if (error == null) {
+                        recording.countCalls(call + " answered", 1);
+                    } else if (!isClosing) {
+                        recording.addFailure(call, error);
+                    }
+                });
+    }
+
+    private void recordReply(long seenPosition, Request request, CompletableFuture<Reply> call, boolean isWitness) {
+        call.whenComplete((reply, error) -> {
             if (error == null) {
                 recording.addObservation(new Observation(seenPosition, request, reply, isWitness));
             } else if (error.getCause() instanceof HexmoorException cause && cause.getCode() == ResultCode.NOT_FOUND) {

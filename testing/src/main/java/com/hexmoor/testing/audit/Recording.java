@@ -2,12 +2,14 @@ package com.hexmoor.testing.audit;
 
 import com.hexmoor.client.ResultListener;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 
 /**
  * What every client sent and got back, in 16 bytes a submission. Submissions are numbered in the order sent. Real-time
@@ -35,6 +37,8 @@ final class Recording implements ResultListener {
     private final List<Batch> batches = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
     private final Map<ResultCode, long[]> countsByCode = new EnumMap<>(ResultCode.class);
+    private final Map<String, Long> callCounts = new TreeMap<>();
+    private final List<String> invalidResponses = new ArrayList<>();
     private int submissionCount;
     private long seenPosition;
     private long acknowledgedCount;
@@ -83,6 +87,31 @@ final class Recording implements ResultListener {
     synchronized void addObservation(Observation observation) {
         observations.add(observation);
         seenPosition = Math.max(seenPosition, observation.getPosition());
+    }
+
+    synchronized void countCalls(String description, long count) {
+        callCounts.merge(description, count, Long::sum);
+    }
+
+    /** Counts a failed call and returns its cause; a response that cannot be parsed is returned as TIMEOUT. */
+    synchronized HexmoorException addFailure(String call, Throwable error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        if (!(cause instanceof HexmoorException failure)) {
+            invalidResponses.add(call + ": " + cause);
+            return new HexmoorException(ResultCode.TIMEOUT, String.valueOf(cause));
+        }
+        ResultCode code = failure.getCode();
+        countCalls(call + " " + code, 1);
+        if (!code.isRetryable() && code != ResultCode.GATEWAY_UNAVAILABLE) {
+            invalidResponses.add(call + ": " + code + ": " + failure.getMessage());
+        }
+        return failure;
+    }
+
+    synchronized void reportCalls(AuditReport report) {
+        report.addNote("calls=" + callCounts);
+        callCounts.values().forEach(count -> report.addChecks(Promise.VALID_RESPONSES, count));
+        invalidResponses.forEach(description -> report.addViolation(Promise.VALID_RESPONSES, description));
     }
 
     synchronized int getSubmissionCount() {

@@ -13,12 +13,13 @@ import java.util.SplittableRandom;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
- * Sends and records batches. Each gateway has a direct connection and a library client that prefers it, and each batch
- * takes a random one of these, so a retry usually reaches another gateway. Not thread-safe.
+ * Sends and records batches. Each gateway has HTTP, a direct connection and a library client that prefers it, and each
+ * batch takes a random one of these, so a retry usually reaches another gateway. Not thread-safe.
  */
 final class Submitter implements AutoCloseable {
     private static final double RETRY_SHARE = 0.01;
     private static final double CONFLICT_SHARE = 0.003;
+    private static final double HTTP_SHARE = 0.05;
     /** Large enough that a call never blocks the load. */
     private static final long MAX_PENDING_BYTES = 1L << 30;
 
@@ -26,6 +27,8 @@ final class Submitter implements AutoCloseable {
     private final AuditWorkload workload;
     private final Recording recording;
     private final SSLSocketFactory tls;
+    private final HttpGateways httpGateways;
+    private final HttpSubmitter http;
     private final int timeoutMillis;
     private final List<HexmoorClient> libraryClients = new ArrayList<>();
     private final List<DirectConnection> connections = new ArrayList<>();
@@ -40,7 +43,7 @@ final class Submitter implements AutoCloseable {
         this.config = config;
         this.workload = workload;
         this.recording = recording;
-        tls = DirectConnection.createSocketFactory(config);
+        tls = DirectConnection.createTlsContext(config).getSocketFactory();
         timeoutMillis = (int) options.timeout().toMillis();
         for (int gateway = 0; gateway < config.endpoints().size(); gateway++) {
             ClientOptions connectOptions = options.withTimeout(Audit.CONNECT_TIMEOUT)
@@ -50,6 +53,8 @@ final class Submitter implements AutoCloseable {
             libraryClients.add(HexmoorClient.connect(config, connectOptions).withTimeout(options.timeout()));
             connections.add(openConnection(gateway));
         }
+        httpGateways = new HttpGateways(config, options.timeout());
+        http = new HttpSubmitter(httpGateways, libraryClients.getFirst().getLedgers(), workload, recording);
     }
 
     /** Sends count operations: mostly new ones, some retries, and some that reuse an id with other content. */
@@ -71,7 +76,9 @@ final class Submitter implements AutoCloseable {
         if (connections.get(gateway).hasEnded()) {
             connections.set(gateway, openConnection(gateway));
         }
-        if (random.nextBoolean() && connections.get(gateway).canSend()) {
+        if (random.nextDouble() < HTTP_SHARE) {
+            http.submitTransfers(keys, gateway, connectionCount++);
+        } else if (random.nextBoolean() && connections.get(gateway).canSend()) {
             submitDirectly(keys, connections.get(gateway));
         } else {
             submitThroughLibrary(keys);
@@ -98,6 +105,7 @@ final class Submitter implements AutoCloseable {
     /** No result is recorded after this returns. */
     @Override
     public void close() {
+        httpGateways.close();
         connections.forEach(DirectConnection::close);
         libraryClients.forEach(HexmoorClient::close);
     }

@@ -14,15 +14,19 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants one defect at a time in a correct history, and expects exactly the matching promises to be violated. */
 class CheckersTest {
@@ -61,6 +65,9 @@ class CheckersTest {
         publishKey(9004);
         addLogPage(log.getLast());
         addTotals(BigInteger.ZERO);
+        addStatement(_ -> {}, "");
+        addStatement(List::removeLast, "cursor");
+        addAccountPage(_ -> {});
         assertViolations();
     }
 
@@ -188,6 +195,101 @@ class CheckersTest {
         assertViolations(Promise.STABLE_RECORDS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void findsAStatementThatOmitsAnEntry(int index) {
+        addStatement(entries -> entries.remove(index), "");
+        assertViolations(Promise.STATEMENTS);
+    }
+
+    @Test
+    void findsAStatementThatRepeatsAnEntry() {
+        addStatement(entries -> entries.add(entries.getLast()), "");
+        assertViolations(Promise.STATEMENTS);
+    }
+
+    @Test
+    void findsAWrongBalanceInAStatement() {
+        addStatement(entries -> entries.set(2, createEntry(log.getLast(), 0)), "");
+        assertViolations(Promise.STATEMENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5})
+    void findsAnAccountPageThatOmitsAnAccount(int index) {
+        addAccountPage(accounts -> accounts.remove(index));
+        assertViolations(Promise.ACCOUNT_PAGES);
+    }
+
+    @Test
+    void findsAWrongBalanceInAnAccountPage() {
+        addAccountPage(accounts ->
+                accounts.set(0, new Reply.Account(accounts.getFirst().number(), -1, 0, 0)));
+        assertViolations(Promise.ACCOUNT_PAGES);
+    }
+
+    @Test
+    void findsAPermanentErrorForAValidCall() {
+        recording.addFailure("ReadStatement", new HexmoorException(ResultCode.INVALID_REQUEST, "invalid cursor"));
+        assertViolations(Promise.VALID_RESPONSES);
+    }
+
+    @Test
+    void findsARecordThatARestoreChanged() {
+        var report = new AuditReport();
+        var restore = new RestoreChecker();
+        log.forEach(restore::acceptOriginal);
+        log.forEach(record -> restore.compareRestored(record, report));
+        assertThat(report.listViolatedPromises()).isEmpty();
+
+        log.getLast().principal++;
+        restore.compareRestored(log.getLast(), report);
+        assertThat(report.listViolatedPromises()).containsExactly(Promise.RESTORED_PREFIX);
+    }
+
+    /** Records the statement of a new account with three credits, after plantDefect has changed it. */
+    private void addStatement(Consumer<List<Reply.Entry>> plantDefect, String nextCursor) {
+        long account = log.size();
+        publishOperation(opening -> {
+            opening.type = Operation.OPEN_ACCOUNT;
+            opening.account = account;
+        });
+        publishOperation(opening -> {
+            opening.type = Operation.OPEN_ACCOUNT;
+            opening.account = account + 1;
+            opening.openingBalance = 3;
+        });
+        List<Reply.Entry> entries = new ArrayList<>();
+        for (int balance = 1; balance <= 3; balance++) {
+            LogRecord record = publishOperation(transfer -> transfer.resetTransfer(0, log.size())
+                    .addLeg(0, account + 1, -1)
+                    .addLeg(0, account, 1));
+            entries.add(createEntry(record, balance));
+        }
+        plantDefect.accept(entries);
+        var request = new Request.ReadStatement(Request.LATEST, 0, account, 0, Long.MAX_VALUE, "", 10);
+        recording.addObservation(
+                new Observation(0, request, new Reply.Statement(log.size(), entries, nextCursor), false));
+    }
+
+    private static Reply.Entry createEntry(LogRecord record, long balanceAfter) {
+        return new Reply.Entry(
+                record.position, TIME_MILLIS, 0, record.operation.idLow, Optional.empty(), 1, balanceAfter);
+    }
+
+    /** Records the last page of ledger 0, which has its six witness accounts, after plantDefect has changed it. */
+    private void addAccountPage(Consumer<List<Reply.Account>> plantDefect) {
+        long firstAccount = workload.listWitnessAccounts(0).getFirst().account();
+        List<Reply.Account> accounts = new ArrayList<>();
+        for (long number = firstAccount; number < firstAccount + 6; number++) {
+            var account = Objects.requireNonNull(model.getLedger(0).findAccount(number));
+            accounts.add(new Reply.Account(number, account.balance(), 0, account.state()));
+        }
+        plantDefect.accept(accounts);
+        var request = new Request.ListAccounts(log.size(), 0, firstAccount, 10, "");
+        recording.addObservation(new Observation(0, request, new Reply.Accounts(log.size(), accounts, -1), false));
+    }
+
     /** Sequences a transfer within transferLedger before its client's earlier update of ledger 0. */
     private void recordOvertakenUpdate(int transferLedger) {
         int updateKey = findUnusedKey(operation -> operation.type == Operation.UPDATE_ACCOUNT && operation.ledger == 0);
@@ -275,6 +377,7 @@ class CheckersTest {
         }
         results.finish();
         reads.finish();
+        recording.reportCalls(report);
         assertThat(report.listViolatedPromises()).as("%s", report).containsExactlyInAnyOrder(expected);
     }
 }

@@ -1,0 +1,103 @@
+package com.hexmoor.testing.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each HTTP request once, to one gateway. Thread-safe. */
+final class HttpGateways implements AutoCloseable {
+    /** Bounds the connections to a paused gateway. */
+    private static final int MAX_REQUESTS_PER_GATEWAY = 64;
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final ClientConfig config;
+    private final Duration timeout;
+    private final HttpClient client;
+    private final List<Semaphore> permits;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    HttpGateways(ClientConfig config, Duration timeout) {
+        this.config = config;
+        this.timeout = timeout;
+        client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(DirectConnection.createTlsContext(config))
+                .build();
+        permits = config.httpEndpoints().stream()
+                .map(_ -> new Semaphore(MAX_REQUESTS_PER_GATEWAY))
+                .toList();
+    }
+
+    static ResultCode parseCode(JsonNode code) {
+        return ResultCode.valueOf(code.asText().toUpperCase(Locale.ROOT));
+    }
+
+    /**
+     * Posts body, or sends a GET if it is null. A problem document fails the future with its code, and a lost response
+     * with TIMEOUT.
+     *
+     * @param target a path and a query, which ends with a separator
+     */
+    <T> CompletableFuture<T> sendRequest(
+            int gateway, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
+        if (!permits.get(gateway).tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new HexmoorException(ResultCode.GATEWAY_UNAVAILABLE, "too many requests to gateway=" + gateway));
+        }
+        URI uri = URI.create(config.httpEndpoints().get(gateway) + target + "timeout_ms=" + timeout.toMillis());
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri)
+                .header("Authorization", "Bearer " + config.token())
+                .timeout(timeout.multipliedBy(2));
+        if (body != null) {
+            request.POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+        }
+        return CompletableFuture.supplyAsync(() -> parser.apply(fetchResponse(gateway, request.build())), threads);
+    }
+
+    /** No future completes after this returns. */
+    @Override
+    public void close() {
+        client.shutdownNow();
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private JsonNode fetchResponse(int gateway, HttpRequest request) {
+        HttpResponse<byte[]> response;
+        try {
+            response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        } catch (IOException | InterruptedException e) {
+            throw new HexmoorException(ResultCode.TIMEOUT, e.toString());
+        } finally {
+            permits.get(gateway).release();
+        }
+        try {
+            JsonNode document = JSON.readTree(response.body());
+            if (response.statusCode() != 200) {
+                throw new HexmoorException(parseCode(document.path("code")), document.toString());
+            }
+            return document;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

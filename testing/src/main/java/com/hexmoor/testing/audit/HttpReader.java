@@ -1,0 +1,135 @@
+package com.hexmoor.testing.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.TransferId;
+import java.math.BigInteger;
+import java.net.URLEncoder;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends a read of the binary protocol through its HTTP route, so that one checker covers both. Thread-safe. */
+final class HttpReader {
+    private final HttpGateways gateways;
+    private final LedgerCodes ledgers;
+
+    HttpReader(HttpGateways gateways, LedgerCodes ledgers) {
+        this.gateways = gateways;
+        this.ledgers = ledgers;
+    }
+
+    /** Returns an empty value, and sends nothing, for a kind of request that has no translation. */
+    Optional<CompletableFuture<Reply>> sendRequest(int gateway, Request request) {
+        return switch (request) {
+            case Request.ReadBalances read -> Optional.of(readBalances(gateway, read));
+            case Request.ReadStatement read -> Optional.of(readStatement(gateway, read));
+            case Request.ListAccounts read when read.firstAccount() == 0 -> Optional.of(listAccounts(gateway, read));
+            case Request.ReadTotals read -> Optional.of(readTotals(gateway, read));
+            default -> Optional.empty();
+        };
+    }
+
+    private CompletableFuture<Reply> readBalances(int gateway, Request.ReadBalances read) {
+        ObjectNode body = JsonNodeFactory.instance.objectNode();
+        for (Request.AccountKey key : read.accounts()) {
+            body.withArrayProperty("accounts")
+                    .addObject()
+                    .put("ledger", ledgers.getCode(key.ledger()))
+                    .put("account", key.account());
+        }
+        if (read.minPosition() != Request.LATEST) {
+            body.put("min_position", read.minPosition());
+        }
+        return gateways.sendRequest(
+                gateway,
+                "/v1/balances?",
+                body,
+                json -> new Reply.Balances(parseLong(json, "position"), parseAccounts(json.required("balances"))));
+    }
+
+    private CompletableFuture<Reply> readStatement(int gateway, Request.ReadStatement read) {
+        String target = getLedgerPath(read.ledger()) + "/accounts/" + read.account() + "/entries?limit=" + read.limit()
+                + (read.fromTimeMillis() == 0 ? "" : "&from=" + Instant.ofEpochMilli(read.fromTimeMillis()))
+                + (read.toTimeMillis() == Long.MAX_VALUE ? "" : "&to=" + Instant.ofEpochMilli(read.toTimeMillis()))
+                + (read.cursor().isEmpty() ? "" : "&cursor=" + URLEncoder.encode(read.cursor(), UTF_8));
+        return gateways.sendRequest(
+                gateway,
+                target + "&",
+                null,
+                json -> new Reply.Statement(
+                        parseLong(json, "position"),
+                        json.required("entries")
+                                .valueStream()
+                                .map(HttpReader::parseEntry)
+                                .toList(),
+                        json.path("next_cursor").asText()));
+    }
+
+    private CompletableFuture<Reply> listAccounts(int gateway, Request.ListAccounts read) {
+        String target = getLedgerPath(read.ledger()) + "/accounts" + formatQuery(read.position());
+        // The cursor is opaque, so the reply has the lowest number at which the next page can start.
+        return gateways.sendRequest(gateway, target + "limit=" + read.limit() + "&", null, json -> {
+            List<Reply.Account> accounts = parseAccounts(json.required("accounts"));
+            long nextAccount = json.has("next_cursor") ? accounts.getLast().number() + 1 : -1;
+            return new Reply.Accounts(parseLong(json, "position"), accounts, nextAccount);
+        });
+    }
+
+    private CompletableFuture<Reply> readTotals(int gateway, Request.ReadTotals read) {
+        return gateways.sendRequest(
+                gateway, getLedgerPath(read.ledger()) + formatQuery(read.position()), null, json -> {
+                    var total = new Reply.LedgerTotal(
+                            read.ledger(),
+                            parseLong(json, "account_count"),
+                            new BigInteger(json.required("total").asText()),
+                            new BigInteger(json.required("issued").asText()));
+                    return new Reply.Totals(parseLong(json, "position"), List.of(total));
+                });
+    }
+
+    private String getLedgerPath(int ledger) {
+        return "/v1/ledgers/" + ledgers.getCode(ledger);
+    }
+
+    private static String formatQuery(long position) {
+        return position == Request.LATEST ? "?" : "?position=" + position + "&";
+    }
+
+    private static List<Reply.Account> parseAccounts(JsonNode accounts) {
+        return accounts.valueStream()
+                .map(json -> json.has("code")
+                        ? new Reply.Account(parseLong(json, "account"), 0, 0, Reply.STATE_NOT_FOUND)
+                        : new Reply.Account(
+                                parseLong(json, "account"),
+                                parseLong(json, "balance"),
+                                parseLong(json, "overdraft_limit"),
+                                AccountState.parse(json.required("state").asText())
+                                        .getNumber()))
+                .toList();
+    }
+
+    private static Reply.Entry parseEntry(JsonNode json) {
+        TransferId id = TransferId.parse(json.required("transfer_id").asText());
+        return new Reply.Entry(
+                parseLong(json, "position"),
+                Instant.parse(json.required("time").asText()).toEpochMilli(),
+                id.high(),
+                id.low(),
+                json.optional("reference").map(JsonNode::asText),
+                parseLong(json, "amount"),
+                parseLong(json, "balance_after"));
+    }
+
+    private static long parseLong(JsonNode json, String field) {
+        return Long.parseLong(json.required(field).asText());
+    }
+}
