@@ -71,6 +71,7 @@ public final class NodeMain {
         if (process.getSelf().role() == Role.SEQUENCER) {
             SequencerWarmUp.runFailovers();
         }
+        LayoutWarmUp.runChanges();
         process.getRemoval().join();
         log.log(Level.INFO, "node_removed");
         System.exit(0);
