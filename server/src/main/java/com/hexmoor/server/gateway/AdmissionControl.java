@@ -20,6 +20,9 @@ final class AdmissionControl {
     /** A longer gap between updates is this gateway's own pause, which says nothing about the other nodes. */
     private static final long MAX_ELAPSED_NANOS = 150_000_000;
 
+    /** Outlasts the charges of the operations that a stalled ledger holds. */
+    private static final long STALL_ALLOWANCE_NANOS = 600_000_000;
+
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final SequencerClient sequencer;
@@ -44,6 +47,7 @@ final class AdmissionControl {
     private long sequencerOutageNanos;
     private long relayOutageNanos;
     private long lastAppliedReportNanos;
+    private long stallEndNanos;
     private boolean isSequencerSlow;
     private @Nullable RefusalCause sequencerRefusal;
 
@@ -159,11 +163,11 @@ final class AdmissionControl {
         changeOperationsInFlight(submission.connection(), -1);
     }
 
-    /** Returns the cause for a ledger of accounts whose backlog exceeds the target, or null. */
+    /** Returns the cause for a ledger of accounts whose backlog is near or above the target, or null. */
     @Nullable
     RefusalCause findBackloggedLedger(List<Request.AccountKey> accounts) {
         for (Request.AccountKey key : accounts) {
-            if (gates[key.ledger()].backlogMillis > settings.targetDelayMillis()) {
+            if (gates[key.ledger()].backlogMillis > settings.targetDelayMillis() / 2) {
                 return gates[key.ledger()].backlogged;
             }
         }
@@ -251,10 +255,17 @@ final class AdmissionControl {
         }
         int maxBacklogMillis = 0;
         int maxLagMillis = 0;
+        boolean hasStalledLedger = false;
         long accountPosition = Long.MAX_VALUE;
         for (LedgerGate gate : gates) {
             maxBacklogMillis = Math.max(maxBacklogMillis, gate.backlogMillis);
             maxLagMillis = Math.max(maxLagMillis, gate.isLagExcessive() ? 0 : gate.lagMillis);
+            // Until a stalled ledger is unavailable, its operations would fill the window and block all others behind
+            // them.
+            if (gate.load.silent() && gate.backlogMillis <= settings.targetDelayMillis()) {
+                stallEndNanos = nowNanos + STALL_ALLOWANCE_NANOS;
+            }
+            hasStalledLedger |= gate.load.silent() || !gate.isAvailable;
             accountPosition = Math.min(accountPosition, gate.load.accountPosition());
         }
         isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
@@ -263,9 +274,11 @@ final class AdmissionControl {
         double laggingLimit = secondReplica.updateRate(window.getAdmittedCost(), maxLagMillis, nowNanos, elapsedNanos)
                 * window.getMeanLatencyNanos()
                 / 1e6;
+        double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
         for (LedgerGate gate : gates) {
             double limit = window.computeLimit(gate.backlogMillis);
-            gate.costLimit = gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit;
+            gate.costLimit = allowance
+                    + (gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit);
         }
         openings.removeReported(accountPosition, nowNanos);
     }

@@ -94,6 +94,11 @@ final class AdmissionWindow {
         return Math.clamp(adjustedCost, floorCost, maxCost);
     }
 
+    /** Returns how much the window grows for operations that wait for a ledger that has just stopped. */
+    double getStallAllowance() {
+        return 3 * burstCost;
+    }
+
     /** Returns whether the window has room, or principal holds less than an equal share of it or of a small reserve. */
     boolean hasRoom(PrincipalUsage principal, double limit) {
         return costInFlight < limit

@@ -215,6 +215,7 @@ final class RelayViews {
         int lagMillis = Integer.MAX_VALUE;
         int backlogMillis = Integer.MAX_VALUE;
         List<StalledIds> stalledIds = List.of();
+        boolean silent = true;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         var liveNodes = new LinkedHashSet<Integer>();
@@ -223,6 +224,7 @@ final class RelayViews {
             liveNodes.addAll(view.liveNodes());
             if (view.available()) {
                 available = true;
+                silent &= view.load().silent();
                 lagMillis = Math.clamp((long) view.lagMillis() + report.relayLagMillis, 0, lagMillis);
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
@@ -245,7 +247,8 @@ final class RelayViews {
                         available ? backlogMillis : 0,
                         fullest.freeAccountCount(),
                         fullest.accountPosition(),
-                        stalledIds));
+                        stalledIds,
+                        available && silent));
     }
 
     private static int rankSaturation(ClusterHealth.Ledger view) {

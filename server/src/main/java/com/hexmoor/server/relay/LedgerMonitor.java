@@ -165,7 +165,13 @@ final class LedgerMonitor {
         return fullest == null
                 ? ClusterHealth.Load.NONE
                 : new ClusterHealth.Load(
-                        (int) backlogMillis, fullest.freeAccountCount(), fullest.executedPosition(), stalledIds);
+                        (int) backlogMillis,
+                        fullest.freeAccountCount(),
+                        fullest.executedPosition(),
+                        stalledIds,
+                        live.stream()
+                                .allMatch(
+                                        replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));
     }
 
     /** Tells a replica to rebuild if it alone differs from two or more others at hash's position. */

@@ -44,6 +44,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                     .writeVarint(load.freeAccountCount)
                     .writeVarint(load.accountPosition);
             StalledIds.encodeAll(load.stalledIds, out);
+            out.writeBoolean(load.silent);
             out.writeVarint(saturatedAccounts.size());
             saturatedAccounts.forEach(out::writeVarint);
             out.writeVarint(liveNodes.size());
@@ -57,7 +58,12 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                     in.readBoolean(),
                     new ArrayList<>(),
                     new ArrayList<>(),
-                    new Load(in.readVarintAsInt(), in.readVarint(), in.readVarint(), StalledIds.decodeAll(in)));
+                    new Load(
+                            in.readVarintAsInt(),
+                            in.readVarint(),
+                            in.readVarint(),
+                            StalledIds.decodeAll(in),
+                            in.readBoolean()));
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
             }
@@ -73,13 +79,19 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      *
      * @param backlogMillis the queueing delay of slices or cold id checks that the fastest replica last reported. Unlike
      *     the lag, it does not grow while the replicas are silent.
+     * @param silent whether every replica has unexecuted work and an overdue report
      * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
      */
-    public record Load(int backlogMillis, long freeAccountCount, long accountPosition, List<StalledIds> stalledIds) {
+    public record Load(
+            int backlogMillis,
+            long freeAccountCount,
+            long accountPosition,
+            List<StalledIds> stalledIds,
+            boolean silent) {
         public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
 
         public Load(int backlogMillis, long freeAccountCount, long accountPosition) {
-            this(backlogMillis, freeAccountCount, accountPosition, List.of());
+            this(backlogMillis, freeAccountCount, accountPosition, List.of(), false);
         }
     }
 }

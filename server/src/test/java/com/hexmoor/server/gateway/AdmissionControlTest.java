@@ -111,7 +111,7 @@ class AdmissionControlTest {
 
     @Test
     void overloadLimitsBalanceReadsOfTheLaggingLedgerOnly() {
-        reportUsdDelays(200, 200);
+        sendLoad(2 * CAPACITY, 1500);
         client.sendRequest(
                 100,
                 Operations.createBalanceRead(0, USD, LongStream.range(0, 5000).toArray()));
@@ -274,21 +274,6 @@ class AdmissionControlTest {
         small.runForMillis(1000);
         assertThat(small.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
                 .isZero();
-    }
-
-    @Test
-    void coalescesChunksAndResultFramesUnderLoad() {
-        fixture.relays.forEach(relay -> relay.nanosPerOperation = 0);
-        for (int frame = 0; frame < 2000; frame++) {
-            client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(frame, USD, 1, 2, 1));
-            fixture.scheduler.runFor(50 * Scheduler.MICROSECOND);
-        }
-        client.waitForAllResults();
-
-        assertThat(fixture.relays.getFirst().chunkCount).isBetween(50L, 260L);
-        assertThat(client.resultFrameCount).isLessThan(410);
-        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_latency_seconds_count"))
-                .isEqualTo(2000);
     }
 
     private void reportUsdDelays(int lagMillis, int backlogMillis) {

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -160,6 +161,25 @@ class SubmissionTest {
         assertThat(status.problems()).singleElement().asString().contains("GBP");
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
                 .isZero();
+    }
+
+    @Test
+    void thousandsOfTransfersOnAJustPausedLedgerDoNotHoldUpTheirConnection() {
+        fixture.cluster.getMachines().stream()
+                .filter(machine -> machine.getConfig().ledgers().contains(GBP))
+                .forEach(SimulatedMachine::pause);
+        var waiting = new Operation[8000];
+        Arrays.setAll(waiting, index -> {
+            Operation transfer = createTransfer(index, GBP, 1, 2, 1);
+            IntStream.range(0, 6).forEach(_ -> transfer.addLeg(GBP, 3, -1).addLeg(GBP, 4, 1));
+            return transfer;
+        });
+        client.sendOperations(FrameClient.TIMEOUT_MILLIS, waiting);
+
+        assertThat(client.submitOperation(createTransfer(1, USD, 1, 2, 1)).latencyNanos())
+                .isLessThan(300 * Scheduler.MILLISECOND);
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_operations_in_flight"))
+                .isEqualTo(waiting.length);
     }
 
     @Test

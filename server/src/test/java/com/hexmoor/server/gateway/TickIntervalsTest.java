@@ -1,0 +1,43 @@
+package com.hexmoor.server.gateway;
+
+import static com.hexmoor.server.gateway.Operations.USD;
+import static com.hexmoor.server.gateway.Operations.createTransfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.Scheduler;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TickIntervalsTest {
+    private final GatewayFixture fixture = GatewayFixture.startWithScriptedRelays(Map.of());
+    private final FrameClient client = fixture.admin;
+
+    @ParameterizedTest
+    @CsvSource({"0, 260, 410", "4, 110, 119"})
+    void coalescesChunksAndResultFramesByTheLatency(int relayDelayMillis, long maxChunkCount, int maxFrameCount) {
+        fixture.relays.forEach(relay -> relay.nanosPerOperation = 0);
+        fixture.findMachines(Role.RELAY)
+                .forEach(relay -> fixture.cluster
+                        .getNetwork()
+                        .setExtraLatencyNanos(relay.getConfig().index(), relayDelayMillis * Scheduler.MILLISECOND));
+        sendSingleFrames(2000);
+        fixture.relays.getFirst().chunkCount = 0;
+        client.resultFrameCount = 0;
+        sendSingleFrames(2000);
+
+        assertThat(fixture.relays.getFirst().chunkCount).isBetween(50L, maxChunkCount);
+        assertThat(client.resultFrameCount).isLessThanOrEqualTo(maxFrameCount);
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_latency_seconds_count"))
+                .isEqualTo(4000);
+    }
+
+    private void sendSingleFrames(int frameCount) {
+        for (int frame = 0; frame < frameCount; frame++) {
+            client.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(frame, USD, 1, 2, 1));
+            fixture.scheduler.runFor(50 * Scheduler.MICROSECOND);
+        }
+        client.waitForAllResults();
+    }
+}
