@@ -2,6 +2,8 @@ package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The undecoded operations of one input. */
 public final class PlanInput extends Padded {
@@ -24,11 +26,17 @@ public final class PlanInput extends Padded {
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
 
+    record KnownOriginal(long position, long timeMillis) {}
+
+    /** By the position of each history record that is a repeat. */
+    final Map<Long, KnownOriginal> knownOriginals = new TreeMap<>();
+
     public PlanInput reset(byte[] newBytes, boolean isInHistory, long newRepairNanos) {
         bytes = newBytes;
         inHistory = isInHistory;
         repairNanos = newRepairNanos;
         count = 0;
+        knownOriginals.clear();
         return this;
     }
 
@@ -48,6 +56,10 @@ public final class PlanInput extends Padded {
         knownOutcomes[count] = knownOutcome;
         payloadOffsets[count] = offset;
         payloadLengths[count++] = length;
+    }
+
+    public void addKnownOriginal(long position, long originalPosition, long originalTimeMillis) {
+        knownOriginals.put(position, new KnownOriginal(originalPosition, originalTimeMillis));
     }
 
     /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */

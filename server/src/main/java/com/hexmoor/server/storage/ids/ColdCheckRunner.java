@@ -10,11 +10,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances cold checks in batches on background threads. Checks that need the archive have a thread of their own, so
+ * Advances cold checks in batches on background threads. Checks that need the archive have threads of their own, so
  * those that need only the local disk never wait for it.
  */
 final class ColdCheckRunner {
     private static final int MAX_LOCAL_THREADS = 4;
+    private static final int ARCHIVE_THREAD_COUNT = 16;
     private static final int LOCAL_BATCH_SIZE = 4096;
     private static final int ARCHIVE_BATCH_SIZE = 256;
     private static final int RETRY_COUNT = 32;
@@ -30,18 +31,13 @@ final class ColdCheckRunner {
         /** When the longest-waiting check of each running batch was queued. */
         final List<Long> runningQueuedNanos = new ArrayList<>();
 
-        final int batchSize;
         int runningCount;
-
-        Pool(int batchSize) {
-            this.batchSize = batchSize;
-        }
 
         int getCheckCount() {
             return searches.size() + matches.size() + runningCount;
         }
 
-        List<ColdCheck> takeBatch(ArrayDeque<ColdCheck> checks) {
+        List<ColdCheck> takeBatch(ArrayDeque<ColdCheck> checks, int batchSize) {
             List<ColdCheck> batch = new ArrayList<>(Math.min(checks.size(), batchSize));
             while (!checks.isEmpty() && batch.size() < batchSize) {
                 batch.add(checks.remove());
@@ -60,8 +56,8 @@ final class ColdCheckRunner {
     private final NodeRuntime runtime;
     private final IdRecords records;
     private final SealedFiles sealedFiles;
-    private final Pool local = new Pool(LOCAL_BATCH_SIZE);
-    private final Pool archived = new Pool(ARCHIVE_BATCH_SIZE);
+    private final Pool local = new Pool();
+    private final Pool archived = new Pool();
     private final ArrayDeque<ColdCheck> failed = new ArrayDeque<>();
     private long nextRetryNanos;
     private long readCount;
@@ -85,9 +81,11 @@ final class ColdCheckRunner {
                     runtime.createBackgroundQueue("id-check"),
                     new ColdSearch(directory, sealedFiles, summaries, null)));
         }
-        archived.idleWorkers.add(new Worker(
-                runtime.createBackgroundQueue("id-archive-check"),
-                new ColdSearch(directory, sealedFiles, summaries, archive)));
+        for (int index = 0; index < ARCHIVE_THREAD_COUNT; index++) {
+            archived.idleWorkers.add(new Worker(
+                    runtime.createBackgroundQueue("id-archive-check"),
+                    new ColdSearch(directory, sealedFiles, summaries, archive)));
+        }
     }
 
     /** Queues check for its next step. */
@@ -176,11 +174,19 @@ final class ColdCheckRunner {
     }
 
     private void startBatches(Pool pool, IdView view) {
-        while (!pool.idleWorkers.isEmpty() && !pool.matches.isEmpty()) {
-            startMatches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.matches));
-        }
-        while (!pool.idleWorkers.isEmpty() && !pool.searches.isEmpty()) {
-            startSearches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.searches), view);
+        while (!pool.idleWorkers.isEmpty() && !(pool.matches.isEmpty() && pool.searches.isEmpty())) {
+            // A request's latency dominates in the archive, so its checks are spread over all threads.
+            int waitingCount = pool.searches.size() + pool.matches.size();
+            int batchSize = pool == local
+                    ? LOCAL_BATCH_SIZE
+                    : Math.min(ARCHIVE_BATCH_SIZE, Math.ceilDiv(waitingCount, ARCHIVE_THREAD_COUNT));
+            if (pool.searches.isEmpty()
+                    || (!pool.matches.isEmpty()
+                            && pool.matches.getFirst().startNanos <= pool.searches.getFirst().startNanos)) {
+                startMatches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.matches, batchSize));
+            } else {
+                startSearches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.searches, batchSize), view);
+            }
         }
     }
 

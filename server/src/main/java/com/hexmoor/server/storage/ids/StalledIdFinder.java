@@ -12,13 +12,16 @@ import java.util.TreeMap;
  */
 final class StalledIdFinder {
     private static final int MAX_RANGE_COUNT = 64;
-    /** Once all principals together exceed the limit, this many checks suffice. */
+    /** This many checks suffice if they are overdue, or if all principals together exceed the limit. */
     private static final int MIN_CHECK_COUNT = 16;
+    /** Waiting checks also delay sealing and the backup. Ordered ids are refused early, because that spares the fresh ones. */
+    private static final long MAX_DELAY_NANOS = 2_000_000_000;
     /** Spaces the scans of a long list, so that they take about 2% of the time. */
     private static final long NANOS_PER_CHECK = 1000;
 
     private static final class Tally {
         int checkCount;
+        int overdueOrderedCount;
         long lastHigh;
         long lastLow;
 
@@ -61,6 +64,9 @@ final class StalledIdFinder {
                 Tally tally = tallies.computeIfAbsent(check.key.space(), _ -> new Tally());
                 tally.checkCount += 1 + check.followers.size();
                 totalCount += 1 + check.followers.size();
+                if (nowNanos - check.startNanos > MAX_DELAY_NANOS && check.isIn(sealedIntervals)) {
+                    tally.overdueOrderedCount++;
+                }
                 tally.extendTo(check.key.high(), check.key.low());
             }
         }
@@ -73,7 +79,8 @@ final class StalledIdFinder {
         }
         int minCount = totalCount >= maxCheckCount ? MIN_CHECK_COUNT : maxCheckCount / 8;
         return tallies.entrySet().stream()
-                .filter(entry -> entry.getValue().checkCount >= minCount)
+                .filter(entry -> entry.getValue().checkCount >= minCount
+                        || entry.getValue().overdueOrderedCount >= MIN_CHECK_COUNT)
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().checkCount))
                 .limit(MAX_RANGE_COUNT)
                 .map(entry -> new StalledIds(entry.getKey(), entry.getValue().lastHigh, entry.getValue().lastLow))
