@@ -254,6 +254,8 @@ final class ReplicaHost {
                     + getReplica().getExecutedPosition());
         } else if (snapshots.isCopying()) {
             problems.add(code + " is copying a snapshot: " + snapshots.describeProgress());
+        } else if (restore != null && !restore.isComplete()) {
+            problems.add(code + " is loading its restored state, at position " + replica.getDecidedPosition());
         } else if (catchUpProblem != null) {
             problems.add(code + " cannot catch up: " + catchUpProblem);
         } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {

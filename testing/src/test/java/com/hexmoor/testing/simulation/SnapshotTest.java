@@ -137,9 +137,10 @@ class SnapshotTest {
                 () -> readMetric(machine, "replica_checkpoints_total") > 0,
                 () -> "");
         assertThat(readMetric(machine, "replica_waiting_transfers")).isPositive();
+        // Without retries, every archived segment ends before the checkpoint.
+        cluster.getMachine("gateway-0").crash();
         otherLedger.forEach(SimulatedMachine::resume);
-        cluster.requireFinished(30 * SECOND);
-        cluster.context.getScheduler().runFor(5 * SECOND);
+        cluster.context.getScheduler().runFor(15 * SECOND);
 
         for (int restart = 0; restart < 2; restart++) {
             machine.crash();

@@ -94,7 +94,7 @@ public final class RestoreLoader {
         calls.queue.close();
     }
 
-    private boolean isComplete() {
+    public boolean isComplete() {
         return engine.getDecidedPosition() >= restoredPosition;
     }
 
