@@ -44,7 +44,8 @@ final class S3Archive implements Archive {
 
     @Override
     public boolean create(String key, ArchiveContent content) {
-        return write(key, content, "*");
+        // A store closes the connection of a PUT that it refuses unread, which fails a later call on that connection.
+        return getSize(key) == ABSENT && write(key, content, "*");
     }
 
     @Override

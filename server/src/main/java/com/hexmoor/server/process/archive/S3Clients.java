@@ -23,7 +23,9 @@ final class S3Clients {
                 || System.getenv("AWS_ENDPOINT_URL") != null
                 || System.getenv("AWS_ENDPOINT_URL_S3") != null;
         return S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(Duration.ofSeconds(15)))
+                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(Duration.ofSeconds(15))
+                        // A store closes idle connections, and each closed one in the pool would use up an attempt.
+                        .connectionMaxIdleTime(Duration.ofSeconds(5)))
                 .credentialsProvider(AwsCredentialsProviderChain.of(
                         SystemPropertyCredentialsProvider.create(),
                         EnvironmentVariableCredentialsProvider.create(),
@@ -31,6 +33,7 @@ final class S3Clients {
                         ProfileCredentialsProvider.builder()
                                 .profileFile(ProfileFileSupplier.defaultSupplier())
                                 .build()))
+                .overrideConfiguration(configuration -> configuration.retryStrategy(retries -> retries.maxAttempts(6)))
                 .region(selectRegion(bucket))
                 .endpointOverride(bucket.endpoint())
                 // Other stores than Amazon's rarely have a DNS name for each bucket.
