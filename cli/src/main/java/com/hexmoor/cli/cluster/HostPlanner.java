@@ -31,8 +31,7 @@ final class HostPlanner {
             throw new IllegalArgumentException(
                     roleCount + " of " + entries.size() + " hosts have a role; give one to all or to none");
         }
-        List<NodeConfig> nodes =
-                assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers.size()) : entries, ledgers);
+        List<NodeConfig> nodes = assignLedgers(roleCount == 0 ? assignRoles(entries, ledgers) : entries, ledgers);
         Map<String, Integer> nextPorts = new HashMap<>();
         List<NodeConfig> addressed = new ArrayList<>();
         for (NodeConfig node : nodes) {
@@ -44,7 +43,7 @@ final class HostPlanner {
     }
 
     /** Puts host n in zone n mod 3, and returns an entry for each node, with each role's zones in turn. */
-    private static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, int ledgerCount) {
+    private static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, List<String> ledgers) {
         if (hosts.size() < ZONE_COUNT) {
             throw new IllegalArgumentException(
                     "the hosts file has " + hosts.size() + " hosts, but each of the 3 zones needs one");
@@ -57,7 +56,7 @@ final class HostPlanner {
                     .mapToObj(hosts::get)
                     .toList();
             Map<Role, Integer> roleCounts = new EnumMap<>(Role.class);
-            for (HostsFile.Entry node : ZoneLayout.assignRoles(zoneHosts, zone, ledgerCount)) {
+            for (HostsFile.Entry node : ZoneLayout.assignRoles(zoneHosts, zone, ledgers)) {
                 nodes.add(new Ranked(roleCounts.merge(node.role(), 1, Integer::sum), node));
             }
         }

@@ -10,7 +10,9 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.config.Role;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +22,7 @@ final class ZoneLayout {
     /** A relay on its ledgers' host sends their slices over loopback, but each relay adds a copy of every chunk. */
     private static final int MAX_HOSTS_WITH_OWN_RELAY = 4;
 
+    private static final int CORES_PER_PROCESS = 3;
     private static final int MIN_CORES_FOR_OWN_RELAY = 4;
     private static final int LEDGER_NODES_PER_RELAY_HOST = 20;
 
@@ -34,8 +37,8 @@ final class ZoneLayout {
     }
 
     /** Returns one entry with a role and a zone for each node. */
-    static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, int zone, int ledgerCount) {
-        var layout = new ZoneLayout(zone, ledgerCount);
+    static List<HostsFile.Entry> assignRoles(List<HostsFile.Entry> hosts, int zone, List<String> ledgers) {
+        var layout = new ZoneLayout(zone, ledgers.size());
         List<HostsFile.Entry> remaining = new ArrayList<>(hosts);
         remaining.sort(Comparator.comparingInt(HostsFile.Entry::coreCount).reversed());
         int maxCoreCount = remaining.getFirst().coreCount();
@@ -48,7 +51,39 @@ final class ZoneLayout {
             layout.addNode(remaining.removeLast(), LEDGER);
         }
         remaining.forEach(host -> layout.addNode(host, layout.selectRole(host)));
-        return layout.nodes;
+        return layout.splitLargeNodes(ledgers);
+    }
+
+    /** Gives a large host several processes, because part of each replica's work stays on its node's one thread. */
+    private List<HostsFile.Entry> splitLargeNodes(List<String> ledgers) {
+        Iterator<List<Integer>> groups = LedgerPlacement.place(
+                        LedgerPlacement.listLedgers(ledgerCount),
+                        findNodes(LEDGER).map(HostsFile.Entry::coreCount).toList())
+                .iterator();
+        List<HostsFile.Entry> unsplit = List.copyOf(nodes);
+        nodes.removeIf(node -> node.role() == LEDGER);
+        for (HostsFile.Entry node : unsplit) {
+            int processCount = Math.max(1, (node.coreCount() + 1) / CORES_PER_PROCESS);
+            if (node.role() == LEDGER) {
+                List<Integer> group = groups.next();
+                for (List<Integer> part :
+                        LedgerPlacement.place(group, Collections.nCopies(Math.min(processCount, group.size()), 1))) {
+                    nodes.add(new HostsFile.Entry(
+                            node.host(),
+                            LEDGER,
+                            zone,
+                            node.coreCount(),
+                            part.stream().map(ledgers::get).toList(),
+                            null));
+                }
+            } else if (node.role() == STANDBY
+                    && processCount > 1
+                    && !node.host().equals(unsplit.getFirst().host())
+                    && canAdd(STANDBY)) {
+                addNode(node, STANDBY);
+            }
+        }
+        return nodes;
     }
 
     /** Returns the roles of the largest hosts, the largest first. */

@@ -23,7 +23,8 @@ final class S3Clients {
                 || System.getenv("AWS_ENDPOINT_URL") != null
                 || System.getenv("AWS_ENDPOINT_URL_S3") != null;
         return S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(Duration.ofSeconds(15))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .socketTimeout(Duration.ofSeconds(15))
                         // A store closes idle connections, and each closed one in the pool would use up an attempt.
                         .connectionMaxIdleTime(Duration.ofSeconds(5)))
                 .credentialsProvider(AwsCredentialsProviderChain.of(
