@@ -92,6 +92,19 @@ public final class ArchiveReceipts {
         return readReceipt(key) != null;
     }
 
+    public boolean isConfirmed(String key) {
+        Receipt receipt = readReceipt(key);
+        return receipt != null && receipt.isConfirmed;
+    }
+
+    /** Confirms the receipt of a later uploader for an intact object whose first confirmation was lost. */
+    public void renewConfirmation(String key) {
+        Receipt receipt = readReceipt(key);
+        if (receipt != null && !receipt.isConfirmed && receipt.hash.equals(hashObject(key))) {
+            writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
+        }
+    }
+
     /**
      * Reads the object of a file that was confirmed earlier, repairs it if it can, and returns whether it then equals file.
      * Call it just before deleting file, whose own checksums the caller must have verified.

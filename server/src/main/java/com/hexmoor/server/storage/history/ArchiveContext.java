@@ -28,6 +28,7 @@ final class ArchiveContext {
     final long intervalNanos;
 
     long failureCount;
+    long damagedObjectCount;
 
     private final int ledger;
     private long nextLogNanos;
@@ -63,6 +64,12 @@ final class ArchiveContext {
             reportFailure("archive_failed", String.valueOf(cause.getMessage()));
             onFailed.run();
         });
+    }
+
+    /** Reports an object of which this replica has no copy. */
+    void reportDamagedObject(String key) {
+        damagedObjectCount++;
+        runtime.log(Level.ERROR, "archive_object_damaged", "key", key);
     }
 
     void reportFailure(String event, String cause) {

@@ -4,7 +4,6 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.archive.ArchiveCache;
-import java.lang.System.Logger.Level;
 
 /**
  * Verifies the archive's copies of a history's segments at the scrub rate. It uploads a damaged one again if the local file
@@ -17,7 +16,6 @@ final class ArchiveScrubber {
     private long passSegmentCount;
     private long remainingCount;
     private long nextNumber;
-    private long damagedCount;
 
     ArchiveScrubber(ArchiveContext context, BackgroundQueue queue) {
         this.context = context;
@@ -26,7 +24,7 @@ final class ArchiveScrubber {
     }
 
     long getDamagedCount() {
-        return damagedCount;
+        return context.damagedObjectCount;
     }
 
     long doWork(long nowNanos) {
@@ -48,8 +46,7 @@ final class ArchiveScrubber {
 
     private void finishStep(boolean isIntact) {
         if (!isIntact) {
-            damagedCount++;
-            context.runtime.log(Level.ERROR, "archive_object_damaged", "key", getKey(nextNumber));
+            context.reportDamagedObject(getKey(nextNumber));
         }
         nextNumber = (nextNumber + 1) % passSegmentCount;
         schedule.finishStep(context.history.tail.segmentBytes, --remainingCount == 0);
@@ -62,6 +59,7 @@ final class ArchiveScrubber {
         String key = getKey(number);
         try (Segment segment = Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
             segment.verifyBlocks();
+            context.receipts.renewConfirmation(key);
             return true;
         } catch (CorruptDataException damage) {
             return false;

@@ -108,7 +108,7 @@ public final class History {
     /** Returns the segments that are archived and not retained. */
     SegmentPrefix getDeletable() {
         while (!retainedPrefixes.isEmpty() && retainedPrefixes.element().lastPosition() <= retainedPosition) {
-            deletable = retainedPrefixes.remove();
+            deletable = deletable.selectLonger(retainedPrefixes.remove());
         }
         return deletable;
     }
@@ -117,6 +117,13 @@ public final class History {
         store.archived = archived;
         retainedPrefixes.add(archived);
         tail.markDirty();
+    }
+
+    /** Makes every local segment wait for a new confirmation. */
+    void resetArchived() {
+        retainedPrefixes.clear();
+        deletable = store.deleted;
+        setArchived(store.deleted);
     }
 
     public long getLocalByteCount() {

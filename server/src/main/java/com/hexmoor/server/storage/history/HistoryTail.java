@@ -82,12 +82,16 @@ final class HistoryTail {
         journal = new HistoryJournal(store.directory);
         String journalPath = store.directory.getPath(HistoryJournal.FILE_NAME);
         List<ByteReader> frames = journal.recoverFrames();
-        if (frames.isEmpty()) {
-            long configuredBytes = runtime.getCluster().settings().getLong("history_segment_bytes", 32 << 20);
-            segmentBytes = Long.highestOneBit(Math.clamp(configuredBytes, 4096, 1 << 30));
-        } else {
+        long configuredBytes = runtime.getCluster().settings().getLong("history_segment_bytes", 32 << 20);
+        segmentBytes = Long.highestOneBit(Math.clamp(configuredBytes, 4096, 1 << 30));
+        if (!frames.isEmpty()) {
             HistoryFormat.readVersion(frames.getFirst(), journalPath);
-            segmentBytes = frames.getFirst().readVarint();
+            long storedBytes = frames.getFirst().readVarint();
+            // A replica that is rebuilt with another size would cut other segments than those in the archive.
+            if (storedBytes != segmentBytes) {
+                throw new IllegalArgumentException("history_segment_bytes=%d cannot change: %s was created with %d"
+                        .formatted(configuredBytes, journalPath, storedBytes));
+            }
         }
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);

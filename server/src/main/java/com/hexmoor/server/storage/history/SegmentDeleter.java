@@ -55,6 +55,11 @@ final class SegmentDeleter {
     }
 
     private void commitDeletion(SegmentPrefix deleted) {
+        if (deleted.segmentCount() > context.history.getDeletable().segmentCount()) {
+            // The archive has lost a receipt since the verification started.
+            finishAttempt(false);
+            return;
+        }
         long freedBytes = deleted.byteCount() - store.deleted.byteCount();
         store.deleted = deleted;
         Supplier<Long> removeFiles = () -> {

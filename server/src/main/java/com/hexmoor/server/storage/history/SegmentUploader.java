@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
@@ -9,8 +10,15 @@ import com.hexmoor.server.storage.archive.ArchiveReceipts;
  * Replicas learn of each other's steps from the receipts, so they exchange no messages.
  */
 final class SegmentUploader {
-    private record Step(
-            SegmentPrefix uploaded, SegmentPrefix archived, boolean wasUploadedByOther, boolean hasConflict) {}
+    private enum Finding {
+        NONE,
+        UPLOADED_BY_OTHER,
+        CONFLICT,
+        LOST_RECEIPT,
+        LOST_LAST_COPY
+    }
+
+    private record Step(SegmentPrefix uploaded, SegmentPrefix archived, Finding finding) {}
 
     private final ArchiveContext context;
     private final SegmentStore store;
@@ -44,8 +52,9 @@ final class SegmentUploader {
         SegmentPrefix archived = store.archived;
         long sealedCount = store.sealed.segmentCount();
         waitStartNanos = wasIdle ? nowNanos : waitStartNanos;
+        nextStepNanos = wasIdle && archived.segmentCount() < sealedCount ? 0 : nextStepNanos;
         wasIdle = archived.segmentCount() == sealedCount;
-        if (isBusy || wasIdle) {
+        if (isBusy || sealedCount == 0) {
             return Long.MAX_VALUE;
         }
         if (nowNanos < nextStepNanos) {
@@ -63,35 +72,63 @@ final class SegmentUploader {
     }
 
     private void finishStep(Step step) {
-        boolean hasAdvanced = !step.uploaded.equals(uploaded) || !step.archived.equals(store.archived);
+        long nowNanos = context.runtime.getNanoTime();
+        boolean hasChanged = !step.uploaded.equals(uploaded) || !step.archived.equals(store.archived);
         isBusy = false;
-        nextStepNanos = hasAdvanced ? 0 : context.drawPollDeadline();
-        waitStartNanos = step.wasUploadedByOther ? context.runtime.getNanoTime() : waitStartNanos;
+        // Finding a conflict reads the whole segment, so it is repeated rarely.
+        nextStepNanos = hasChanged ? 0 : wasIdle || step.finding == Finding.CONFLICT ? nowNanos + context.intervalNanos : context.drawPollDeadline();
         uploaded = step.uploaded;
         if (!step.archived.equals(store.archived)) {
             context.history.setArchived(step.archived);
         }
-        if (step.hasConflict) {
-            context.reportFailure(
-                    "archive_conflict", "two replicas have archived another segment=" + step.archived.segmentCount());
+        switch (step.finding) {
+            case NONE -> {}
+            case UPLOADED_BY_OTHER -> waitStartNanos = nowNanos;
+            case CONFLICT -> context.reportFailure("archive_conflict", "two replicas have archived another segment=" + step.archived.segmentCount());
+            case LOST_RECEIPT -> {
+                context.reportFailure("archive_failed", "a confirmed receipt is gone, so all local segments are checked");
+                context.history.resetArchived();
+                uploaded = store.archived;
+                nextStepNanos = 0;
+            }
+            case LOST_LAST_COPY -> context.reportDamagedObject(getKey(store.deleted.segmentCount() - 1));
         }
     }
 
     /** Uploads run ahead of confirmations, so that a replica without siblings still keeps the archive current. */
-    private Step runStep(
-            HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
-        long number = known.segmentCount();
-        boolean isByOther = number < sealedCount && context.receipts.isUploaded(getKey(number));
-        boolean isByThis = number < sealedCount && !isByOther && mayUpload;
-        if (isByThis) {
-            advanceReceipt(scanner, number, true);
+    private Step runStep(HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
+        Finding finding = checkLastArchived(archived);
+        if (finding == Finding.LOST_RECEIPT) {
+            return new Step(known, archived, finding);
         }
-        SegmentPrefix newUploaded = isByOther || isByThis ? extendPrefix(known) : known;
-        ArchiveReceipts.State state = archived.segmentCount() < newUploaded.segmentCount()
+        ArchiveReceipts.State state = archived.segmentCount() < known.segmentCount()
                 ? advanceReceipt(scanner, archived.segmentCount(), mayUpload)
                 : ArchiveReceipts.State.PENDING;
+        if (state == ArchiveReceipts.State.CONFLICT) {
+            return new Step(archived, archived, Finding.CONFLICT);
+        }
         SegmentPrefix newArchived = state == ArchiveReceipts.State.CONFIRMED ? extendPrefix(archived) : archived;
-        return new Step(newUploaded, newArchived, isByOther, state == ArchiveReceipts.State.CONFLICT);
+        long number = known.segmentCount();
+        if (number < sealedCount && context.receipts.isUploaded(getKey(number))) {
+            return new Step(extendPrefix(known), newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
+        }
+        if (number < sealedCount && mayUpload) {
+            advanceReceipt(scanner, number, true);
+            return new Step(extendPrefix(known), newArchived, finding);
+        }
+        return new Step(known, newArchived, finding);
+    }
+
+    /** Detects a store that was emptied or replaced, which the scrub would take hours to notice. */
+    private Finding checkLastArchived(SegmentPrefix archived) {
+        long number = archived.segmentCount() - 1;
+        if (number < 0 || context.receipts.isConfirmed(getKey(number))) {
+            return Finding.NONE;
+        }
+        if (number >= store.deleted.segmentCount()) {
+            return Finding.LOST_RECEIPT;
+        }
+        return context.archive.objects.getSize(getKey(number)) == Archive.ABSENT ? Finding.LOST_LAST_COPY : Finding.NONE;
     }
 
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {

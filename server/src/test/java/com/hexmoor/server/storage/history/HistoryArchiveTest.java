@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +121,20 @@ class HistoryArchiveTest {
         replicas.runFor(10);
         assertThat(replicas.cluster.getArchive().readAll(replicas.getSegmentKey(7)))
                 .isEqualTo(intact);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedStoreIsFilledAgainOrReported(boolean hasDeleted) {
+        var replicas = new ArchivingReplicas(10, hasDeleted ? Map.of("history_local_bytes", "16384") : Map.of());
+        fill(replicas);
+        Map<String, byte[]> objects = replicas.cluster.getArchive().getObjects();
+        Set<String> keys = Set.copyOf(objects.keySet());
+        objects.clear();
+        replicas.runFor(10);
+        assertThat(replicas.histories[0].getArchivedPosition()).isEqualTo(SEGMENT_COUNT * RECORDS_PER_SEGMENT);
+        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total") > 0).isEqualTo(hasDeleted);
+        assertThat(keys.stream().filter(key -> key.contains("/history/")).allMatch(objects::containsKey)).isEqualTo(!hasDeleted);
     }
 
     @Test

@@ -38,13 +38,23 @@ class HistoryScrubberTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 4, 7, 12, 13})
+    @ValueSource(ints = {0, 1, 4, 7, 12, 13, 27, 39, 40})
     void findsADamagedRecordInOnePass(int segmentNumber) {
         startScrubber(segmentNumber, 100_000, RECORD_COUNT);
         flipBit(HistoryFormat.SEGMENT_SUFFIX, segmentNumber);
         harness.runFor(700 * SECOND);
         assertThat(failures).isEmpty();
         assertThat(history.store.damagedNumbers).containsExactly((long) segmentNumber);
+    }
+
+    /** Segment 40 is full but waits for its outcomes, and segment 41 is active. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, 41})
+    void damageAfterTheSealedSegmentsIsCorruption(int segmentNumber) {
+        startScrubber(segmentNumber, 100_000, 2900);
+        flipBit(HistoryFormat.SEGMENT_SUFFIX, segmentNumber);
+        harness.runFor(700 * SECOND);
+        assertThat(failures).singleElement().asString().contains("has an invalid block");
     }
 
     @Test
@@ -102,6 +112,6 @@ class HistoryScrubberTest {
                 .filter(name -> name.endsWith(suffix))
                 .toList()
                 .get(fileIndex);
-        harness.getDisk().flipBit(path, harness.getDisk().getSize(path) * fileIndex / 14, 0);
+        harness.getDisk().flipBit(path, harness.getDisk().getSize(path) * (fileIndex % 14) / 14, 0);
     }
 }

@@ -8,6 +8,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.history.HistoryModel.Entry;
@@ -16,6 +17,7 @@ import com.hexmoor.server.wire.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,18 @@ class HistoryTest {
         model.sync();
         model.harness.restartAfterCrash();
         assertThatThrownBy(() -> model.open(model.durablePosition + 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void changedSegmentSizeIsRefused() {
+        var model = new HistoryModel(8);
+        model.appendSlice(10);
+        model.sync();
+        var changed = new ComponentHarness(8, Map.of());
+        changed.getMachine().crash();
+        changed.getMachine().setDisk(model.harness.getDisk());
+        changed.restartAfterCrash();
+        assertThatThrownBy(() -> new History(changed.getRuntime(), HistoryModel.DIRECTORY, 0)).hasMessageContaining("history_segment_bytes=33554432 cannot change");
     }
 
     @Test
