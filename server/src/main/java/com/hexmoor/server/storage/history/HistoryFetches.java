@@ -76,9 +76,11 @@ final class HistoryFetches {
         return found;
     }
 
-    /** Returns repeat unchanged while its original is undecided. */
+    /** Returns repeat unchanged if its original is undecided, or only archived: no other outcome must wait for that. */
     private static FoundOutcome resolveRepeat(HistoryScanner scanner, FoundOutcome repeat) {
-        int originalOutcome = scanner.readRecord(repeat.originalPosition).outcome;
+        int originalOutcome = repeat.originalPosition <= scanner.getLocalPosition()
+                ? Outcome.UNDECIDED
+                : scanner.readRecord(repeat.originalPosition).outcome;
         return originalOutcome == Outcome.UNDECIDED
                 ? repeat
                 : new FoundOutcome(

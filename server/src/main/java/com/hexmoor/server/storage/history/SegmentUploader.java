@@ -76,7 +76,11 @@ final class SegmentUploader {
         boolean hasChanged = !step.uploaded.equals(uploaded) || !step.archived.equals(store.archived);
         isBusy = false;
         // Finding a conflict reads the whole segment, so it is repeated rarely.
-        nextStepNanos = hasChanged ? 0 : wasIdle || step.finding == Finding.CONFLICT ? nowNanos + context.intervalNanos : context.drawPollDeadline();
+        nextStepNanos = hasChanged
+                ? 0
+                : wasIdle || step.finding == Finding.CONFLICT
+                        ? nowNanos + context.intervalNanos
+                        : context.drawPollDeadline();
         uploaded = step.uploaded;
         if (!step.archived.equals(store.archived)) {
             context.history.setArchived(step.archived);
@@ -84,9 +88,13 @@ final class SegmentUploader {
         switch (step.finding) {
             case NONE -> {}
             case UPLOADED_BY_OTHER -> waitStartNanos = nowNanos;
-            case CONFLICT -> context.reportFailure("archive_conflict", "two replicas have archived another segment=" + step.archived.segmentCount());
+            case CONFLICT ->
+                context.reportFailure(
+                        "archive_conflict",
+                        "two replicas have archived another segment=" + step.archived.segmentCount());
             case LOST_RECEIPT -> {
-                context.reportFailure("archive_failed", "a confirmed receipt is gone, so all local segments are checked");
+                context.reportFailure(
+                        "archive_failed", "a confirmed receipt is gone, so all local segments are checked");
                 context.history.resetArchived();
                 uploaded = store.archived;
                 nextStepNanos = 0;
@@ -96,7 +104,8 @@ final class SegmentUploader {
     }
 
     /** Uploads run ahead of confirmations, so that a replica without siblings still keeps the archive current. */
-    private Step runStep(HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
+    private Step runStep(
+            HistoryScanner scanner, SegmentPrefix known, SegmentPrefix archived, long sealedCount, boolean mayUpload) {
         Finding finding = checkLastArchived(archived);
         if (finding == Finding.LOST_RECEIPT) {
             return new Step(known, archived, finding);
@@ -110,7 +119,8 @@ final class SegmentUploader {
         SegmentPrefix newArchived = state == ArchiveReceipts.State.CONFIRMED ? extendPrefix(archived) : archived;
         long number = known.segmentCount();
         if (number < sealedCount && context.receipts.isUploaded(getKey(number))) {
-            return new Step(extendPrefix(known), newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
+            return new Step(
+                    extendPrefix(known), newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
         }
         if (number < sealedCount && mayUpload) {
             advanceReceipt(scanner, number, true);
@@ -128,7 +138,9 @@ final class SegmentUploader {
         if (number >= store.deleted.segmentCount()) {
             return Finding.LOST_RECEIPT;
         }
-        return context.archive.objects.getSize(getKey(number)) == Archive.ABSENT ? Finding.LOST_LAST_COPY : Finding.NONE;
+        return context.archive.objects.getSize(getKey(number)) == Archive.ABSENT
+                ? Finding.LOST_LAST_COPY
+                : Finding.NONE;
     }
 
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {

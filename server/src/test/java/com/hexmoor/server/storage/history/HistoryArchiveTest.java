@@ -133,8 +133,10 @@ class HistoryArchiveTest {
         objects.clear();
         replicas.runFor(10);
         assertThat(replicas.histories[0].getArchivedPosition()).isEqualTo(SEGMENT_COUNT * RECORDS_PER_SEGMENT);
-        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total") > 0).isEqualTo(hasDeleted);
-        assertThat(keys.stream().filter(key -> key.contains("/history/")).allMatch(objects::containsKey)).isEqualTo(!hasDeleted);
+        assertThat(replicas.readMetric(0, "replica_archive_damaged_objects_total") > 0)
+                .isEqualTo(hasDeleted);
+        assertThat(keys.stream().filter(key -> key.contains("/history/")).allMatch(objects::containsKey))
+                .isEqualTo(!hasDeleted);
     }
 
     @Test

@@ -150,7 +150,8 @@ class HistoryTest {
         changed.getMachine().crash();
         changed.getMachine().setDisk(model.harness.getDisk());
         changed.restartAfterCrash();
-        assertThatThrownBy(() -> new History(changed.getRuntime(), HistoryModel.DIRECTORY, 0)).hasMessageContaining("history_segment_bytes=33554432 cannot change");
+        assertThatThrownBy(() -> new History(changed.getRuntime(), HistoryModel.DIRECTORY, 0))
+                .hasMessageContaining("history_segment_bytes=33554432 cannot change");
     }
 
     @Test
