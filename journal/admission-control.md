@@ -1,11 +1,71 @@
 # Admission control
 
+A gateway must keep useful throughput near capacity under overload, refuse only the member that causes it, and refuse
+nothing for a pause or a closed loop. The [first design](#the-first-design-shedding-by-delay) shed a fraction of all
+operations after a second of delay. That second of overload went into the log, where it delayed everyone and pushed
+replicas onto their slower repair paths. The present design keeps the backlog on the gateway, behind a window.
+
+## The two designs
+
+Three eight-core machines and one for the generator, with a tunnelled network; 40 ledgers, 1 million accounts, random ids.
+Each figure is one run of `bin/scenario --cluster`, not verified. The first design is measured at `5cb66c7`, so the columns also
+differ in their relays, history and id index. Shares are of a closed loop on the same cluster, or of 800,000/s when cold. That
+closed loop (window 40,000, 12 s of warm-up) is below what the cluster can do, hence the shares above 100%.
+
+| | Shedding | Window |
+|---|---|---|
+| `burst`: useful throughput; its worst second | 53%; 2/s | 147% (1,227,000/s); 736,000/s |
+| `fx-burst` | 86%; 74,000/s | 108% (305,000/s); 238,000/s |
+| `burst` on a cold cluster | 83%; 955/s | 104%; 315,000/s. An earlier build: 91%, and 3 s to recover |
+| Refused in those closed loops, from a cold start | 2.1 to 5.0 million | 0 |
+| Quiet member's p99 beside three times capacity | 17% refused, p50 334 ms | 144 ms |
+| Beside 200,000 old ids/s | 44% refused, p50 383 ms | 61 ms |
+| Beside 600 statements | 174 ms | 157 ms; 16 to 136 ms in four runs of earlier builds |
+| Beside 64 reads of 10,000 balances | 113 ms | 21 ms |
+
+The window was kept. It still misses 50 ms for the quiet member in three rows. A flood gets about 1,200,000/s, at which the
+pipeline itself takes 40 to 50 ms; a smaller window would trade that throughput for latency, and was not measured. The spread
+beside the statements is unexplained. The gateway decodes and encodes their 10,000 entries on its node thread.
+
+## Steps
+
+| Change, cumulative | Closed loop, window 60,000 | Quiet p99: flood; old ids |
+|---|---|---|
+| The window, shrunk by a second replica's lag from 400 ms and closed at 2 s | 573,000/s, 0.7% refused | Both refused: the lag reached 2 s |
+| A sixth of that lag counts as backlog; a reserve for small principals | 466,000/s, 3.8% refused | 134 ms; refused |
+| Instead, admit at the second replica's measured rate; an equal step on every gateway | 789,000/s, none in the measured time | 330; 69 ms |
+| Unreported queues bounded by two target delays, not 250 ms | 755,000 and 1,017,000/s | 187; 101 ms |
+| Repeats cost more; the standby's backlog is left out | Not run | 144; 61 ms |
+
+The ledgers' code changed between these builds too, so the rows do not isolate each gain.
+
+- **Controlling on a lag fails.** A lag of a second describes the load of a second ago, and stays high until the queue has
+  drained. The load stopped and started, and one gateway starved, because proportional steps never equalize shares.
+- **A fixed smallest window fails on a slow cluster.** At 100 operations/s in the simulator, it alone exceeded the timeout, and 3%
+  got an outcome. Scaling it by the present backlog changed nothing, since it reopened whenever the queue emptied. It now adapts
+  over seconds.
+- **A stalled ledger fills the window.** With EUR paused, only 6,237 and 6,858 transfers were sequenced before it became
+  unavailable, and the other ledgers kept 88% in the first second. The window now widens while a ledger is silent. Not charging
+  its operations at all was rejected: cold replicas are silent too.
+- **A window for each ledger was not built.** A connection's order lets a blocked operation hold up all later ones, and an FX
+  transfer that waits for EUR would fill USD's window too.
+- **Refusing an account update without a fence** let later transfers overtake it. `LedgerOutageFaultTest` caught that.
+
+## Restarts and returns
+
+At 200,000/s on the same machines, a restart of each zone in turn refused nothing. 13 of 100 seconds had a p99 above 75 ms, the
+worst 626 ms. In later restarts of one zone the worst second had 152 and 117 ms, and 82 and 80 ms with the window disabled, so
+the window may add to these peaks. From 1 s after all ledger nodes, or one zone, returned from a 10 s pause, nothing failed and the
+worst second had 21 and 29 ms; an earlier build had 284 and 229 ms.
+
+## The first design: shedding by delay
+
 A gateway must keep useful throughput near capacity under overload, with bounded latency, and must refuse nothing after
 a short pause or because of one stale report. Its signals are queueing delays: each ledger's lag, plus the lag of the
 reporting relay behind the leader, and the age of its own oldest unplaced chunk. A delay describes the queue as it was
 that long ago, which makes simple rules oscillate.
 
-## The controller
+### The controller
 
 Four rules for the admitted fraction, in the simulator. The scripted ledger of `AdmissionControlTest` executes 10,000
 operations/s and reports its lag every 50 ms; the target is 50 ms. The figures cover seconds 10 to 20 of the overload.
@@ -24,14 +84,14 @@ overload factor.
 Shedding starts only after a second above the target. That lets a 400 ms pause of all relays, gateways or sequencers
 pass with no refusal. It costs a latency peak at the onset: 1.1 s at 2x and 4.4 s at 5x, under every rule.
 
-## Exemptions, and the collapse that they caused
+### Exemptions, and the collapse that they caused
 
 A gateway with few operations in flight sheds nothing, since closed-loop clients limit themselves. Neither does it shed
 a connection with under half the mean share. The cluster simulation found the flaw: an operation that timed out stays
 queued but is no longer in flight, so retries kept the count low while the backlog grew, and goodput stayed at zero. The
 exemptions now end when the delay reaches half the operation's timeout, or 2 s.
 
-## A closed loop does not limit the second replica
+### A closed loop does not limit the second replica
 
 `bench --rate max` was refused with fewer than 20,000 operations in flight. The suspects were the stalled-account rule
 and the timeout rule. A trace of the gateway showed the 2 s rule: the fastest replica answers and sets the loop's pace,
@@ -48,7 +108,7 @@ Balance reads, which were refused as soon as shedding started, now share the gat
 
 These are few runs. An open loop pays for the delay in latency while a second replica lags by more than 400 ms.
 
-## Real processes
+### Real processes
 
 The model ledger keeps its speed under a backlog. Real replicas do not. These runs used one local cluster each (4
 ledgers on one single-worker node per zone, 2 gateways, 200,000 accounts, `clearing`, deferred reads, tmpfs, results
@@ -67,7 +127,7 @@ Closed-loop runs before and after the last row gave 607,000 and 444,000/s. The g
 established. What remains is a dip of several seconds after a sudden burst. Its likely cause is that replicas fall out
 of their relay's batch window and catch up on the slower repair path; I did not confirm that.
 
-## Twice capacity, and a cold start
+### Twice capacity, and a cold start
 
 Twelve nodes shared four cores (4 ledgers, 2 gateways, 200,000 accounts, `clearing`, tmpfs, results not verified), and
 `bench` had four others. The machine's load average was about 40. Each row is one run of 8 to 10 s on a warm cluster.
@@ -93,7 +153,7 @@ a stage was above its target, did not help: 46,000/s over the first 16 s against
 also refused work after a pause of the gateway, and was not kept. Compiling the hot paths before a node reports ready is
 the remaining option, and is not built.
 
-## Tracking cost
+### Tracking cost
 
 Each chunk has two parallel arrays, of 12 bytes per operation. A ring of slots would be cheaper, but one operation that
 waits for minutes would block its reuse. A chunk that is still open after 250 ms is compacted to its unanswered entries.
@@ -108,7 +168,7 @@ the same busy machine:
 
 The bytes are arrays per chunk and per message, including the simulated link's copies; no object exists per operation.
 
-## On 32 cores
+### On 32 cores
 
 These are single runs of `bin/scenario overload --accounts 3000000` at `fa13b7f`, with one generator on the cluster's cores. Both
 clusters verified.

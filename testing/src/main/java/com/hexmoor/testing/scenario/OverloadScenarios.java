@@ -203,7 +203,7 @@ final class OverloadScenarios {
                 Request.LATEST, 0, population.getAccountNumber(accountIndex), 0, Long.MAX_VALUE, "", limit);
     }
 
-    /** A closed loop's throughput is at least the capacity at p99 <= 50 ms, so shares of it are the stricter check. */
+    /** Returns --capacity, or else the throughput of a closed loop, which also warms the cluster up. */
     private long findCapacity(ClientConfig config, TransferMix mix) {
         if (options.capacity != null) {
             return options.capacity;
