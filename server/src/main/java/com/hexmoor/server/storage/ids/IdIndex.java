@@ -124,9 +124,8 @@ public final class IdIndex {
         view = new IdView(tiers, partitions);
     }
 
-    /** Must precede claiming the first count hashes. It loads the memory for that, and overwrites them. The caller must consume the result. */
+    /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
-        newClaimCount += count;
         return filter.prefetchAll(hashes, count);
     }
 
@@ -138,6 +137,7 @@ public final class IdIndex {
         long result = findInMemory(hash, space, high, low, !filter.add(hash));
         if (result == FRESH) {
             buffers.getActive().add(hash, space, high, low, position);
+            newClaimCount++;
         }
         return result;
     }
@@ -146,6 +146,7 @@ public final class IdIndex {
     public void claimFresh(IdKey key, long position) {
         filter.add(key.hash());
         buffers.getActive().add(key.hash(), key.space(), key.high(), key.low(), position);
+        newClaimCount++;
     }
 
     /**
