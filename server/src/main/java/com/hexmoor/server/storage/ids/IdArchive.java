@@ -75,6 +75,23 @@ final class IdArchive {
         return true;
     }
 
+    /** Returns whether an archived object is intact, after restoring it from a local copy if there is one. */
+    boolean scrubObject(SealedName name) {
+        IdFile local = directory.openIfPresent(name.text());
+        if (local != null) {
+            return tryWithFile(local, file -> verifyObject(name, file));
+        }
+        try {
+            if (isObjectIntact(name)) {
+                return true;
+            }
+            reportFailure(new ArchiveException(ArchiveException.Kind.MISSING, getKey(name), null));
+        } catch (ArchiveException exception) {
+            reportFailure(exception);
+        }
+        return false;
+    }
+
     /** Returns whether it has copied an archived file to the local disk. */
     boolean download(SealedName name) {
         String temporaryName = name.text() + ".tmp";

@@ -69,6 +69,7 @@ public final class IdIndex {
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
     private final StalledIdFinder stalledIds;
+    private final @Nullable IdArchiveScrubber scrubber;
     private IdView view;
     private boolean isRebuildingFilter;
     private long nextRebuildNanos;
@@ -122,6 +123,9 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
+        scrubber = archive == null
+                ? null
+                : new IdArchiveScrubber(runtime, archive, sealedFiles, partitions.getSealedPosition());
     }
 
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
@@ -281,6 +285,9 @@ public final class IdIndex {
 
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
+        if (scrubber != null) {
+            scrubber.close();
+        }
         runner.close();
         sealedFiles.close();
         directory.close();
@@ -339,6 +346,10 @@ public final class IdIndex {
         long deadlineNanos = Math.min(
                 rebuildFilterIfDue(nowNanos),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
+        if (archive != null && scrubber != null) {
+            archive.logFailures(nowNanos);
+            deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
+        }
         needsMaintenance = isRebuildingFilter
                 || buffers.isFlushing()
                 || partitions.isSealing()

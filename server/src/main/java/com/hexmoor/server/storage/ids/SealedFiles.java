@@ -140,7 +140,6 @@ final class SealedFiles {
     void doWork(long nowNanos, long localHistoryPosition) {
         queue.throwIfCorrupt();
         if (archive != null && nowNanos >= getNextRoundNanos()) {
-            archive.logFailures(nowNanos);
             nextRoundNanos = nowNanos + ROUND_INTERVAL_NANOS;
             if (nowNanos >= nextDecayNanos) {
                 nextDecayNanos = nowNanos + READ_COUNT_INTERVAL_NANOS;

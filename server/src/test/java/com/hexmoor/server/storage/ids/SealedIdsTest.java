@@ -146,6 +146,24 @@ class SealedIdsTest {
     }
 
     @Test
+    void theScrubReportsEveryLostPartition() {
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.COUNTER, 11_000);
+        Map<String, byte[]> objects = fixture.getArchive().getObjects();
+        List<String> keys = objects.keySet().stream()
+                .filter(key -> key.endsWith(".partition"))
+                .toList();
+        assertThat(keys).hasSize(10);
+        assertThat(fixture.index.getStatistics().damagedCount()).isZero();
+        for (String key : keys) {
+            long damagedCount = fixture.index.getStatistics().damagedCount();
+            byte[] intact = objects.remove(key);
+            fixture.harness.runFor(400 * Scheduler.SECOND);
+            assertThat(fixture.index.getStatistics().damagedCount()).as(key).isGreaterThan(damagedCount);
+            objects.put(key, intact);
+        }
+    }
+
+    @Test
     void aMissingPartitionThatIsNotArchivedIsCorruption() {
         IdIndexFixture fixture = createFixture();
         fixture.submitSteadily(IdPattern.COUNTER, 1500);
