@@ -8,6 +8,7 @@ import static com.hexmoor.server.config.Role.STANDBY;
 
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.config.Role;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +25,6 @@ final class ZoneLayout {
 
     private static final int CORES_PER_PROCESS = 3;
     private static final int MIN_CORES_FOR_OWN_RELAY = 4;
-    private static final int LEDGER_NODES_PER_RELAY_HOST = 20;
 
     private final int zone;
     private final int ledgerCount;
@@ -140,8 +140,7 @@ final class ZoneLayout {
         int maxCount = switch (role) {
             case SEQUENCER -> 1;
             case RELAY ->
-                ownRelayCount
-                        + Math.round((findNodes(LEDGER).count() - ownRelayCount) / (float) LEDGER_NODES_PER_RELAY_HOST);
+                1 + RelayTree.recommendLeafCount((int) findNodes(LEDGER).count());
             case GATEWAY -> Integer.MAX_VALUE;
             case LEDGER -> ledgerCount;
             case STANDBY -> Math.ceilDiv(ledgerCount - zone, ClusterConfig.ZONE_COUNT);
