@@ -6,7 +6,7 @@ A replica must store every operation with its outcome at up to 2,000,000 records
 of its machine. The id index points into this store, so a record needs its address when it is sequenced. Its outcome
 comes later: after one network round for an FX transfer, and after minutes if another ledger is lost.
 
-## Options
+## Options for format version 1
 
 Only the chosen layout was built. The others were rejected on paper.
 
@@ -54,3 +54,63 @@ of the 30 header bytes, and the auxiliary value 8, though few records use it.
   reading the code.
 - **Marks cost disk on idle ledgers.** A mark for each of 1,000 empty slices a second would be 2.6 GB a day. A mark now
   overwrites the preceding one while that is still only in memory.
+
+## Format version 2
+
+Version 1 addressed records by byte offset, and marks fell wherever a replica's slices ended. No two replicas had the same
+files, so a segment could be neither compared, nor archived once, nor repaired alone. Half of its bytes were headers.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where to cut | Fixed ranges of positions | Needs no catalog. But a quiet ledger gets millions of tiny objects a year, and 2^20 large transfers make a segment of 2.7 GB. On paper. |
+| | By the bytes of the operations | **Chosen.** A file of 40 bytes a segment caches the ranges. |
+| Undecided records | A raw log, compacted when it is sealed | 58 + 32 bytes written for each transfer. On paper. |
+| | Hold a block until it is decided; a sync puts the held blocks in a journal | **Chosen.** Only a segment with a long-stalled operation is rewritten. It costs a second fsync each second. |
+| Marks | In the segment | They differ between replicas, and version 1 histories lack the checksums of canonical positions. |
+| | A file beside the segment | **Chosen.** 10 KB for 36 MB. |
+
+### Compression
+
+Each block of one sealed USD segment from `bench --accounts 1000000 --rate 200000` with random ids was compressed alone,
+with lz4-java 1.14.1 and zstd-jni 1.6.0-1. Times are thread CPU time in three passes on a busy 32-core AMD EPYC machine.
+
+| Codec | Two-leg transfers only: B a record | Compress, ns a record | Decompress, us a block | With FX, four ledgers: B a record |
+|---|---|---|---|---|
+| **None** | 31.7 | | | 40.5 |
+| LZ4 | 30.1 | 79, 108, 115 | 4 | 36.2 |
+| zstd 1 | 28.6 | 137, 172, 180 | 18 | 33.4 |
+| zstd 3 | 27.8 | 300, 254, 258 | 18-20 | 32.7 |
+
+Half of a record is a random id. The best gain is 12-19%, for three times the CPU time of the whole append, and equal bytes
+on all replicas would depend on a library's version. So blocks are stored as they are. With the summary's 4.1 B, a
+two-leg transfer takes 35.8 B in the archive. Ordered ids should compress better; that was not measured.
+
+### Appending
+
+`bin/benchmark HistoryBenchmark DIRECTORY COUNT DELAY` on an otherwise idle 32-core AMD EPYC virtual machine with a disk,
+50 or 60 million records, three alternating runs. Figures are ns a record: until durable, and of that on the node thread.
+In the rows with a star every record is a rejection, which is version 2's worst case; otherwise one in 101 is.
+
+| Variant | Outcomes 10,000 records late | Node thread | 2,000,000 late | Node thread |
+|---|---|---|---|---|
+| Version 1, 58 B | 215, 69, 66 | 28, 29, 27 | 148, 135, 110 | 37, 40, 30 |
+| First attempt * | 71, 92, 67 | 36, 45, 33 | 164, 260, 166 | 86, 98, 90 |
+| Blocks encoded on the writer's thread, late outcomes in groups * | 67, 65, 61 | 43, 42, 42 | 93, 85, 86 | 40, 38, 37 |
+| **Final**, 30 B | 64, 50, 58 | 38, 30, 35 | 79, 85, 86 | 41, 46, 45 |
+
+With all threads on one core, version 1 took 109, 103 and 102 ns, and the final one 101, 125 and 119. So the bytes halved,
+but on this machine the CPU time did not fall, and the node thread pays about 6 ns more for encoding. On three eight-core
+machines at 200,000 transfers a second, where new page-cache pages are expensive, the writer's thread fell from 16-18% of a
+core to 3-4% (one run each). That includes dropping archived segments from the page cache; the two were not separated.
+
+### What went wrong in version 2
+
+- **Encoding on the writer's thread made the node thread slower**, by about 7 ns. The likely cause is that it then reuses
+  columns that another core has read. It was reverted.
+- **One start took 21.7 s.** Late outcomes were copied from one open-addressing map to a smaller one in iteration order,
+  which is quadratic. Arrays of 64 positions fixed that, but took 170 B an outcome on a quiet ledger. Sorted lists of
+  4 B entries do neither.
+- **A small heap stalled for 400 ms at a time.** Blocks that waited for a fuller write counted as the writer's backlog,
+  which stopped the execution that would have filled the write.
+- **The test of the migration changed its fixture**, because opening a directory renames its marker. It now reads the files
+  directly.

@@ -1,0 +1,62 @@
+# Archiving the history
+
+## Problem
+
+At 200,000 transfers a second, every replica's disk grew without end, and there was no backup. A segment must reach the
+archive once, and leave a disk only when the archive's copy is known to be right.
+
+## Options
+
+These were compared on paper unless a figure or a test is named.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How two replicas agree | Messages with hashes | Needs both to be running, and a message for each kind of file. |
+| | Marker objects that name the nodes which found the object equal | Built first. A damaged object blocked it for good, and a diverged replica overwrote the object before deleting its file. |
+| | A receipt object with the hash | **Chosen.** Only a file on which two nodes agree replaces an object. Id partitions use it too. |
+| When to read back | Once, at confirmation | The object may be damaged in the months before the deletion. |
+| | Also before each deletion | **Chosen.** It costs 6-7% of a core on each ledger node at 200,000 a second, and a download for each replica. |
+| Who uploads | Rotation by segment | With one node down, every fourth segment waits for a takeover. |
+| | A fixed rank for each ledger | **Chosen.** A replica that takes over continues until the backlog is gone. |
+| A conflict with the archive | Rebuild the replica | A stale archive would make every replica rebuild without end. |
+| | Report it, and neither upload nor delete | **Chosen** |
+
+## Measurements
+
+Three eight-core machines and one MinIO server, 40 ledgers, 1 million accounts, `clearing` with random ids at 200,000 a
+second, `history_local_bytes` of 1 GiB. One run each, on different machines; other parts of the system also changed
+between them.
+
+| | First build | Final build |
+|---|---|---|
+| p99, after 130 s and 230 s | 60 ms | 35.5 ms |
+| Archive threads of a ledger node | 15-18% of a core | 14-17% |
+| Totals 8 and 16 million positions after a checkpoint | 15.7 and 31.4 s | 2.3 and 2.0 s |
+| `accounts export` at those positions | 17.4 and 29.4 s | 16.0 and 18.2 s |
+
+Totals became fast because a summary now lists the blocks that open accounts, and four threads read the archive in place
+of one. The two were not measured apart. In the final run each node ended with 1.072 GB of its 3.759 GB of segments on disk.
+
+## Planted bugs
+
+Each was compiled into the simulator, and run from seed 0.
+
+| Bug | Failing seeds |
+|---|---|
+| A file is deleted with no read-back at all | 51 of 701 |
+| It is read back at confirmation, but not before the deletion | 45 of 1,000 |
+| A reader skips a missing segment as if it had no records | 8 of 1,000 |
+| A query that meets a missing object answers `not_found` | 8 of 1,000 |
+
+## What went wrong
+
+- **A log that ended exactly with a segment seemed shorter.** No tail followed, and the segment's marks lacked the last one.
+- **An emptied store went unnoticed** until the scrub, because each replica trusted its own count of archived segments. It
+  now checks the last receipt once an interval.
+- **A changed `history_segment_bytes` made the backup unusable.** A rebuilt replica cut other segments, and uploaded them
+  after the existing ones. A node now refuses the change, and uploads nothing past a conflict.
+- **Idle nodes filled their old generation at 17 MB/s.** The likely cause was scrubbing one whole tail a round. That now reads
+  32 KiB a round on average; the rate was not measured again.
+- **The published order came from the archive at 110,000 positions a second.** Each repeat moved the cursor to its original,
+  which discarded the read-ahead. With a second reader for originals, a larger cache and four threads, `verify` covers 53
+  million positions in 77 s, with 71% of the history only in the archive.
