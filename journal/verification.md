@@ -40,3 +40,18 @@ showed 32% of the samples on the prefetching loads: the hashing between them kep
 loop they took 7%. What remains is probing, hashing and table growth. The aim of 1,000 ns was reached only in the best
 quarters. A replay that keeps up with the engine would have to be parallel, and would no longer be an obviously correct
 reference.
+
+## Starting at a checkpoint
+
+A full replay keeps every id, so its time and memory grow with the history. `verify --from` starts at archived accounts
+instead, and must decide what to do about ids from before them.
+
+| Option | Result |
+|---|---|
+| Look up every id in the replicas' index | Rejected: the index is what is being verified |
+| Read the whole earlier log for its ids | Rejected: the cost grows with the history again |
+| Trust every duplicate and conflict | Rejected: a payment wrongly taken for a duplicate would pass |
+| Keep two generations of recent ids, and read the original that an older duplicate names | Chosen. A conflict names no original, and an undetected repeat leaves no trace, so those are reported as trusted. |
+
+A trusted conflict must claim nothing. The first design claimed its id on all of its ledgers, as the full replay does where
+the id is free, which would have turned a later retry of the true original into a false mismatch.

@@ -72,7 +72,7 @@ final class LedgerGate {
                 runtime,
                 "waiting_ids",
                 ErrorCode.OVERLOADED,
-                subject + " has too many old ids of this principal that wait for the archive",
+                subject + " has too many checks of this principal's old ids that wait for the archive",
                 RefusalCause.NO_FENCE,
                 labels);
         full = new RefusalCause(
