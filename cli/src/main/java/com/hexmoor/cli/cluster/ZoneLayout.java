@@ -98,13 +98,12 @@ final class ZoneLayout {
 
     /** Returns the role that has the fewest cores for its work. */
     private Role selectRole(HostsFile.Entry host) {
-        if (canAdd(RELAY)) {
-            return RELAY;
-        }
-        return Stream.of(LEDGER, GATEWAY, STANDBY)
+        Role selected = Stream.of(LEDGER, GATEWAY, STANDBY)
                 .filter(this::canAdd)
                 .min(Comparator.comparingDouble(role -> countUsableCores(role, host) / getRelativeCost(role)))
                 .orElseThrow();
+        // A large ledger host brings a relay of its own, so it precedes a dedicated one.
+        return selected != LEDGER && canAdd(RELAY) ? RELAY : selected;
     }
 
     /** Ledger nodes are only as fast as the most loaded one, which matters if nextHost would relieve it. */
