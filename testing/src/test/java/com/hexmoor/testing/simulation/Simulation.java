@@ -118,6 +118,7 @@ final class Simulation {
             scheduler.runFor(trafficNanos);
             faults.healFaults();
             archiveFaults.healFaults();
+            archiveFaults.restoreSegmentsWithoutIntactReplica(supervisor);
         } else {
             new PromptnessCheck(context, workload).requireFinished(trafficNanos);
         }
