@@ -92,7 +92,8 @@ final class ArchiveFaults {
     void restoreSegmentsWithoutIntactReplica(Supervisor supervisor) {
         lostConfirmedSegments.forEach((key, intact) -> {
             int ledger = context.getCluster().getConfig().ledgers().indexOf(key.split("/", -1)[1]);
-            List<SimulatedMachine> hosts = context.findMachines(node -> node.ledgers().contains(ledger));
+            List<SimulatedMachine> hosts =
+                    context.findMachines(node -> node.ledgers().contains(ledger));
             if (!hosts.isEmpty() && hosts.stream().allMatch(supervisor::isDamaged)) {
                 objects.put(key, intact);
             }
