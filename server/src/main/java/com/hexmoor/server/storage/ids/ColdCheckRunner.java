@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * those that need only the local disk never wait for it.
  */
 final class ColdCheckRunner {
-    private static final int MAX_LOCAL_THREADS = 4;
-    private static final int ARCHIVE_THREAD_COUNT = 16;
-    private static final int LOCAL_BATCH_SIZE = 4096;
-    private static final int ARCHIVE_BATCH_SIZE = 256;
+    /** For each pool. A thread exists only while it is used. */
+    private static final int THREAD_COUNT = 16;
+
+    private static final int LOCAL_SEARCH_BATCH_SIZE = 1024;
+    private static final int MIN_LOCAL_BATCH_SIZE = 32;
+    private static final int MAX_BATCH_SIZE = 256;
     private static final int RETRY_COUNT = 32;
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
     /** A read from the page cache takes a tenth of this. */
@@ -76,12 +78,12 @@ final class ColdCheckRunner {
         this.records = records;
         this.sealedFiles = sealedFiles;
         var summaries = new SummaryCache(limits.summaryCacheBytes());
-        for (int index = 0; index < Math.clamp(runtime.getWorkers().getWorkerCount(), 2, MAX_LOCAL_THREADS); index++) {
+        for (int index = 0; index < THREAD_COUNT; index++) {
             local.idleWorkers.add(new Worker(
                     runtime.createBackgroundQueue("id-check"),
                     new ColdSearch(directory, sealedFiles, summaries, null)));
         }
-        for (int index = 0; index < ARCHIVE_THREAD_COUNT; index++) {
+        for (int index = 0; index < THREAD_COUNT; index++) {
             archived.idleWorkers.add(new Worker(
                     runtime.createBackgroundQueue("id-archive-check"),
                     new ColdSearch(directory, sealedFiles, summaries, archive)));
@@ -175,17 +177,20 @@ final class ColdCheckRunner {
 
     private void startBatches(Pool pool, IdView view) {
         while (!pool.idleWorkers.isEmpty() && !(pool.matches.isEmpty() && pool.searches.isEmpty())) {
-            // A request's latency dominates in the archive, so its checks are spread over all threads.
+            // Latency dominates a read of a record or of the archive, so those are spread over all threads.
             int waitingCount = pool.searches.size() + pool.matches.size();
-            int batchSize = pool == local
-                    ? LOCAL_BATCH_SIZE
-                    : Math.min(ARCHIVE_BATCH_SIZE, Math.ceilDiv(waitingCount, ARCHIVE_THREAD_COUNT));
+            int batchSize = Math.clamp(
+                    Math.ceilDiv(waitingCount, THREAD_COUNT), pool == local ? MIN_LOCAL_BATCH_SIZE : 1, MAX_BATCH_SIZE);
             if (pool.searches.isEmpty()
                     || (!pool.matches.isEmpty()
                             && pool.matches.getFirst().startNanos <= pool.searches.getFirst().startNanos)) {
                 startMatches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.matches, batchSize));
             } else {
-                startSearches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.searches, batchSize), view);
+                startSearches(
+                        pool,
+                        pool.idleWorkers.pop(),
+                        pool.takeBatch(pool.searches, pool == local ? LOCAL_SEARCH_BATCH_SIZE : batchSize),
+                        view);
             }
         }
     }
