@@ -8,9 +8,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a history's background tasks. No callback runs after {@link #close()} or after a task has found corruption. */
+/**
+ * Runs a history's background tasks. No task starts and no callback runs after {@link #close()} or after a task has found
+ * corruption: either can abort a task midway, which leaves the state that it shares with the next task inconsistent.
+ */
 final class HistoryTasks {
-    private boolean isClosed;
+    private volatile boolean isClosed;
     private volatile @Nullable CorruptDataException corruption;
 
     /** Runs a task that uses no sealed segment, so that its data is always available. */
@@ -26,6 +29,9 @@ final class HistoryTasks {
             Consumer<T> onCompleted,
             Consumer<HistoryUnavailableException> onUnavailable) {
         Supplier<Runnable> guardedTask = () -> {
+            if (!isUsable()) {
+                return () -> {};
+            }
             try {
                 T result = task.get();
                 return () -> onCompleted.accept(result);
@@ -41,7 +47,7 @@ final class HistoryTasks {
             return () -> {};
         };
         queue.compute(guardedTask, callback -> {
-            if (!isClosed && corruption == null) {
+            if (isUsable()) {
                 callback.run();
             }
         });
@@ -56,5 +62,9 @@ final class HistoryTasks {
 
     void close() {
         isClosed = true;
+    }
+
+    private boolean isUsable() {
+        return !isClosed && corruption == null;
     }
 }

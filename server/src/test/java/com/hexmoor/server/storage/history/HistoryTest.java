@@ -77,6 +77,25 @@ class HistoryTest {
     }
 
     @Test
+    void closeCancelsEveryQueuedWrite() {
+        var model = new HistoryModel(1);
+        model.appendSlice(2000);
+        model.decideAll();
+        model.sync();
+        for (int write = 0; write < 3; write++) {
+            model.appendSlice(2000);
+            model.decideAll();
+            model.history.doWork(model.harness.getRuntime().getNanoTime(), model.getDecidedPosition());
+        }
+        model.harness.setWork(_ -> Long.MAX_VALUE);
+        model.history.close();
+        model.harness.runFor(Scheduler.SECOND);
+        assertThat(model.harness.getMachine().isActive()).isTrue();
+        model.recover();
+        checkAllReaders(model);
+    }
+
+    @Test
     void lostCatalogIsRebuiltFromTheFooters() {
         var model = new HistoryModel(1);
         model.appendSlice(5000);
