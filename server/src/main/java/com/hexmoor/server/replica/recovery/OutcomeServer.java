@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.runtime.Link;
@@ -19,13 +20,19 @@ public final class OutcomeServer {
 
     private static final int MAX_LOOKUP_COUNT = 64;
 
+    /** Counted separately, so that a slow archive delays no local lookup. A later round repeats what exceeds it. */
+    private static final int MAX_ARCHIVED_REPEAT_COUNT = 1024;
+
+    private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
     private final History history;
     private final long maxQueuedBytes;
     private int lookupCount;
+    private int archivedRepeatCount;
 
     public OutcomeServer(NodeRuntime runtime, int ledger, LedgerEngine engine, History history) {
+        this.runtime = runtime;
         this.ledger = ledger;
         this.engine = engine;
         this.history = history;
@@ -82,13 +89,30 @@ public final class OutcomeServer {
 
         void sendOutcomes(long[] positions, int startIndex) {
             int endIndex = Math.min(positions.length, startIndex + splitBytes / MAX_OUTCOME_BYTES);
-            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, () -> {
+            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, archivedRepeats -> {
                 sendResults();
+                sendArchivedRepeats(archivedRepeats);
                 if (endIndex < positions.length && link.isOpen() && link.getQueuedBytes() <= maxQueuedBytes) {
                     sendOutcomes(positions, endIndex);
                 } else {
                     lookupCount--;
                 }
+            });
+        }
+
+        /** A replica needs only to know that an operation is a repeat, but a gateway needs the original's outcome. */
+        private void sendArchivedRepeats(long[] positions) {
+            int count = Math.min(positions.length, MAX_ARCHIVED_REPEAT_COUNT - archivedRepeatCount);
+            if (count == 0
+                    || runtime.getCluster().findNodes(Role.GATEWAY).stream()
+                            .noneMatch(node -> node.index() == link.getPeer())) {
+                return;
+            }
+            archivedRepeatCount += count;
+            var reply = new PendingReply(link, replyLedger, sendNanos);
+            history.resolveArchivedRepeats(Arrays.copyOf(positions, count), reply.results, () -> {
+                archivedRepeatCount -= count;
+                reply.sendResults();
             });
         }
 

@@ -226,15 +226,31 @@ public final class History {
                 });
     }
 
-    /** Looks up positions in the background, and then adds those that are decided and available to the stream. */
-    public void findOutcomes(long[] ascendingPositions, ResultStream into, Runnable onDone) {
+    /**
+     * Looks up positions in the background, and then adds those that are decided and available to the stream. onDone gets
+     * the positions of the repeats whose originals are only archived, for {@link #resolveArchivedRepeats}.
+     */
+    public void findOutcomes(long[] ascendingPositions, ResultStream into, Consumer<long[]> onDone) {
+        Consumer<List<HistoryFetches.FoundOutcome>> onRead = found -> {
+            HistoryFetches.addOutcomes(found, into);
+            onDone.accept(HistoryFetches.findArchivedRepeats(found, getLocalPosition()));
+        };
+        scan(
+                selectQueue(Arrays.stream(ascendingPositions).findFirst().orElse(Long.MAX_VALUE), outcomeQueue),
+                scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions, scanner.getLocalPosition()),
+                onRead,
+                _ -> onDone.accept(new long[0]));
+    }
+
+    /** Like {@link #findOutcomes}, but reads the originals of repeats from the archive. */
+    public void resolveArchivedRepeats(long[] ascendingPositions, ResultStream into, Runnable onDone) {
         Consumer<List<HistoryFetches.FoundOutcome>> onRead = found -> {
             HistoryFetches.addOutcomes(found, into);
             onDone.run();
         };
         scan(
-                selectQueue(Arrays.stream(ascendingPositions).findFirst().orElse(Long.MAX_VALUE), outcomeQueue),
-                scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions),
+                archiveQueue,
+                scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions, 0),
                 onRead,
                 _ -> onDone.run());
     }

@@ -56,7 +56,15 @@ final class HistoryFetches {
         }
     }
 
-    static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions) {
+    static long[] findArchivedRepeats(List<FoundOutcome> outcomes, long localPosition) {
+        return outcomes.stream()
+                .filter(found -> found.outcome == Outcome.REPEAT && found.originalPosition <= localPosition)
+                .mapToLong(FoundOutcome::position)
+                .toArray();
+    }
+
+    /** Resolves only the repeats whose originals follow skippedPosition. */
+    static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions, long skippedPosition) {
         var found = new ArrayList<FoundOutcome>();
         HistoryRecord record = scanner.record;
         for (long position : ascendingPositions) {
@@ -72,15 +80,15 @@ final class HistoryFetches {
                         record.originalTimeMillis));
             }
         }
-        found.replaceAll(item -> item.outcome == Outcome.REPEAT ? resolveRepeat(scanner, item) : item);
+        found.replaceAll(item -> item.outcome == Outcome.REPEAT && item.originalPosition > skippedPosition
+                ? resolveRepeat(scanner, item)
+                : item);
         return found;
     }
 
-    /** Returns repeat unchanged if its original is undecided, or only archived: no other outcome must wait for that. */
+    /** Returns repeat unchanged if its original is undecided. */
     private static FoundOutcome resolveRepeat(HistoryScanner scanner, FoundOutcome repeat) {
-        int originalOutcome = repeat.originalPosition <= scanner.getLocalPosition()
-                ? Outcome.UNDECIDED
-                : scanner.readRecord(repeat.originalPosition).outcome;
+        int originalOutcome = scanner.readRecord(repeat.originalPosition).outcome;
         return originalOutcome == Outcome.UNDECIDED
                 ? repeat
                 : new FoundOutcome(

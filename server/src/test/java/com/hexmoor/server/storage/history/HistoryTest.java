@@ -274,7 +274,7 @@ class HistoryTest {
         long[] positions = LongStream.iterate(stride, next -> next <= model.position + stride, next -> next + stride)
                 .toArray();
         var stream = new ResultStream();
-        model.<Boolean>await(onDone -> model.history.findOutcomes(positions, stream, () -> onDone.accept(true)));
+        model.<Boolean>await(onDone -> model.history.findOutcomes(positions, stream, _ -> onDone.accept(true)));
         var encoded = new ByteWriter();
         stream.drainTo(encoded);
         var actual = new ArrayList<List<Long>>();
