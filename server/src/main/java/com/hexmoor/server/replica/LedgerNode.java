@@ -14,6 +14,7 @@ import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.storage.DiskReserve;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class LedgerNode implements Node {
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
     private final List<NodeConfig> sequencers;
+
+    /** The sequencers that have answered since the start. Until two have, the layout may lack this node's ledgers. */
+    private final BitSet answeringSequencers = new BitSet();
 
     private final RelayConnections relays;
 
@@ -67,6 +71,7 @@ public final class LedgerNode implements Node {
         }
         switch (type) {
             case MessageType.LOG_END -> {
+                answeringSequencers.set(link.getPeer());
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
@@ -134,6 +139,9 @@ public final class LedgerNode implements Node {
         var problems = new ArrayList<String>();
         long nowNanos = runtime.getNanoTime();
         hosts.forEach(host -> host.addProblems(problems, nowNanos));
+        if (!isLayoutConfirmed()) {
+            problems.add("it waits for two sequencers to confirm which ledgers it hosts");
+        }
         if (!relays.hasRelayForEveryLedger(nowNanos)) {
             problems.add("it waits for a relay that follows the log");
         }
@@ -142,7 +150,9 @@ public final class LedgerNode implements Node {
         }
         double diskDaysLeft = services.historyVolume().estimateDaysLeft();
         return new NodeStatus(
-                freeDiskBytes >= diskReserveBytes && hosts.stream().allMatch(ReplicaHost::isReady),
+                freeDiskBytes >= diskReserveBytes
+                        && isLayoutConfirmed()
+                        && hosts.stream().allMatch(ReplicaHost::isReady),
                 false,
                 hosts.stream().mapToLong(ReplicaHost::getExecutedPosition).min().orElse(0),
                 hosts.stream().map(ReplicaHost::getStatus).toList(),
@@ -182,10 +192,14 @@ public final class LedgerNode implements Node {
         hosts.forEach(host -> message.writeVarint(host.ledger)
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
         sendToSequencers(message);
-        if (!hosts.stream().allMatch(ReplicaHost::isDurable)) {
+        if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(
                     new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
         }
+    }
+
+    private boolean isLayoutConfirmed() {
+        return answeringSequencers.cardinality() > sequencers.size() / 2;
     }
 
     private void sendToSequencers(ByteWriter message) {

@@ -4,11 +4,13 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,23 @@ class ReconfigurationTest {
         assertThat(source.getStatus().replicas()).isEmpty();
         assertThat(source.getDisk().listPaths())
                 .noneMatch(path -> path.contains("USD") && source.getDisk().getSize(path) > 0);
+    }
+
+    @Test
+    void wipedNodeIsNotReadyBeforeItKnowsItsLedgers() {
+        addNode("new", Role.LEDGER, 0);
+        SimulatedMachine machine = cluster.getMachine("new");
+        assertThat(machine.getStatus().ready()).isTrue();
+        changeLayout(layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "new"));
+
+        // Its cluster.toml still lists it without ledgers.
+        machine.crash();
+        machine.setDisk(new SimulatedDisk(scheduler.getRandom()));
+        machine.start(NodeFactory::createNode);
+
+        assertThat(scheduler.runUntil(() -> machine.getStatus().ready(), 30 * SECOND))
+                .isTrue();
+        assertThat(machine.getStatus().replicas()).hasSize(1);
     }
 
     private void addNode(String id, Role role, int zone) {
