@@ -84,10 +84,15 @@ public final class Audit implements AutoCloseable {
 
     /** Stops the load, waits for the cluster to recover, and checks every promise. */
     public AuditReport finish() {
+        return finish(1);
+    }
+
+    /** As {@link #finish()}, but retries only one in retryStride of the submissions without an answer. */
+    public AuditReport finish(int retryStride) {
         stopLoad();
         AuditReport report = new AuditReport();
         report.addNote(load.describeLongestGap());
-        retryUntilFinal(selectRetryKeys(), submitter, recording, report);
+        retryUntilFinal(selectRetryKeys(retryStride), submitter, recording, report);
         submitter.close();
         reader.close();
         report.addNote(recording.describeCounts());
@@ -101,7 +106,7 @@ public final class Audit implements AutoCloseable {
      * Checks an unused cluster that was restored from the audited one; call it after {@link #finish}. The replay includes
      * retries of earlier operations, so it shows an id that the restore lost, or kept from beyond its position.
      */
-    public AuditReport checkRestoredCluster(ClientConfig config) {
+    public AuditReport checkRestoredCluster(ClientConfig config, int retryStride) {
         AuditReport report = new AuditReport();
         Recording retries = new Recording();
         ClientOptions callOptions = ClientOptions.DEFAULTS.withTimeout(options.callTimeout());
@@ -109,7 +114,7 @@ public final class Audit implements AutoCloseable {
                 var retrySubmitter = new Submitter(config, callOptions, workload, retries)) {
             long restoredPosition = HexmoorClient.await(restored.readPosition());
             report.addNote("restored position=" + restoredPosition + " of " + recording.getSeenPosition());
-            retryUntilFinal(selectRetryKeys(), retrySubmitter, retries, report);
+            retryUntilFinal(selectRetryKeys(retryStride), retrySubmitter, retries, report);
             report.addNote(retries.describeCounts());
             var check = new FinalCheck(restored, options.recoveryTimeout(), report, diagnostics);
             boolean isComplete = check.replayOrder(record -> {
@@ -138,13 +143,14 @@ public final class Audit implements AutoCloseable {
         loadEnd.join();
     }
 
-    /** Selects every submission without an answer, and a sample of all others, whose ids must still be known. */
-    private int[] selectRetryKeys() {
+    /** Selects submissions without an answer, and a sample of all others, whose ids must still be known. */
+    private int[] selectRetryKeys(int retryStride) {
         int submissionCount = recording.getSubmissionCount();
         int stride = submissionCount / REPEATED_SAMPLE_COUNT + 1;
         return IntStream.range(0, submissionCount)
-                .filter(submission -> recording.getResult(submission) == Recording.UNKNOWN
-                        || (submission % stride == 0 && recording.getResult(submission) > 0))
+                .filter(submission ->
+                        (submission % retryStride == 0 && recording.getResult(submission) == Recording.UNKNOWN)
+                                || (submission % stride == 0 && recording.getResult(submission) > 0))
                 .map(recording::getKey)
                 .toArray();
     }

@@ -49,6 +49,9 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--recovery-timeout", description = "Seconds to wait for the cluster after the load.")
     int recoveryTimeoutSeconds = 300;
 
+    @Option(names = "--retry-stride", description = "After the load, retry one in this many unanswered submissions.")
+    int retryStride = 1;
+
     @Option(
             names = "--restored",
             description = "After the check, wait for client.toml in this directory, and check that restored cluster.")
@@ -66,6 +69,9 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (retryStride < 1) {
+            throw new IllegalArgumentException("--retry-stride=" + retryStride + " must be positive");
+        }
         PrintWriter diagnostics = command.commandLine().getErr();
         var options = new Audit.Options(
                 rate,
@@ -77,14 +83,14 @@ public final class AuditCommand implements Callable<Integer> {
         try (var audit = new Audit(ClientConfig.load(directory.resolve("client.toml")), options, diagnostics)) {
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));
-            boolean hasPassed = printReport(audit.finish());
+            boolean hasPassed = printReport(audit.finish(retryStride));
             if (restoredDirectory != null) {
                 Path clientFile = restoredDirectory.resolve("client.toml");
                 diagnostics.println("waiting for " + clientFile);
                 while (!Files.exists(clientFile)) {
                     Thread.sleep(Duration.ofSeconds(1));
                 }
-                hasPassed &= printReport(audit.checkRestoredCluster(ClientConfig.load(clientFile)));
+                hasPassed &= printReport(audit.checkRestoredCluster(ClientConfig.load(clientFile), retryStride));
             }
             return hasPassed ? 0 : 1;
         }
