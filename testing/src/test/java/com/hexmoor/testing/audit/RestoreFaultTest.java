@@ -1,5 +1,6 @@
 package com.hexmoor.testing.audit;
 
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
@@ -96,7 +97,7 @@ class RestoreFaultTest {
             }
         }
         String oldToken = ClientConfig.load(oldDirectory.resolve("client.toml")).token();
-        FileDamage.deleteTree(oldDirectory);
+        String oldAuthority = Files.readString(oldDirectory.resolve("ca.pem")); UUID oldId = LocalCluster.open(oldDirectory).getConfig().clusterId(); FileDamage.deleteTree(oldDirectory);
 
         Path newDirectory = directory.resolve("new");
         var output = new StringWriter();
@@ -105,7 +106,7 @@ class RestoreFaultTest {
                         .execute("restore", "--from", archiveUrl, "-d", newDirectory.toString()))
                 .isZero();
         assertThat(output.toString()).matches("restored at position [0-9]+\\R");
-        FileDamage.deleteTree(archiveDirectory);
+        assertThat(Files.readString(newDirectory.resolve("ca.pem"))).isNotEqualTo(oldAuthority); assertThat(LocalCluster.open(newDirectory).getConfig().clusterId()).isNotEqualTo(oldId); FileDamage.deleteTree(archiveDirectory);
 
         try (var cluster = new FaultCluster(newDirectory)) {
             cluster.startAllNodes();
