@@ -1,6 +1,5 @@
 package com.hexmoor.testing.audit;
 
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
@@ -29,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -97,7 +97,9 @@ class RestoreFaultTest {
             }
         }
         String oldToken = ClientConfig.load(oldDirectory.resolve("client.toml")).token();
-        String oldAuthority = Files.readString(oldDirectory.resolve("ca.pem")); UUID oldId = LocalCluster.open(oldDirectory).getConfig().clusterId(); FileDamage.deleteTree(oldDirectory);
+        String oldAuthority = Files.readString(oldDirectory.resolve("ca.pem"));
+        UUID oldId = LocalCluster.open(oldDirectory).getConfig().clusterId();
+        FileDamage.deleteTree(oldDirectory);
 
         Path newDirectory = directory.resolve("new");
         var output = new StringWriter();
@@ -106,7 +108,9 @@ class RestoreFaultTest {
                         .execute("restore", "--from", archiveUrl, "-d", newDirectory.toString()))
                 .isZero();
         assertThat(output.toString()).matches("restored at position [0-9]+\\R");
-        assertThat(Files.readString(newDirectory.resolve("ca.pem"))).isNotEqualTo(oldAuthority); assertThat(LocalCluster.open(newDirectory).getConfig().clusterId()).isNotEqualTo(oldId); FileDamage.deleteTree(archiveDirectory);
+        assertThat(Files.readString(newDirectory.resolve("ca.pem"))).isNotEqualTo(oldAuthority);
+        assertThat(LocalCluster.open(newDirectory).getConfig().clusterId()).isNotEqualTo(oldId);
+        FileDamage.deleteTree(archiveDirectory);
 
         try (var cluster = new FaultCluster(newDirectory)) {
             cluster.startAllNodes();

@@ -135,8 +135,10 @@ public final class BackupUploader {
 
     private boolean uploadSnapshot(OpenSnapshot snapshot, long uploadId) {
         // Otherwise each failed attempt would add its files to an archive that may be full.
-ArchivedSnapshot.listSnapshots(archive, ledgerCode).stream().filter(archived -> !archived.isComplete()).forEach(ArchivedSnapshot::delete);
-ArchivedSnapshot.create(archive, ledgerCode, snapshot.manifest().endPosition(), uploadId)
+        ArchivedSnapshot.listSnapshots(archive, ledgerCode).stream()
+                .filter(archived -> !archived.isComplete())
+                .forEach(ArchivedSnapshot::delete);
+        ArchivedSnapshot.create(archive, ledgerCode, snapshot.manifest().endPosition(), uploadId)
                 .upload(snapshot);
         int keptCount = 0;
         for (ArchivedSnapshot archived : ArchivedSnapshot.listSnapshots(archive, ledgerCode)) {
