@@ -1,5 +1,7 @@
 # Worker threads in a replica
 
+Accounts were first sharded over the workers. [Stages instead of shards](#stages-instead-of-shards) describes the current design.
+
 ## Problem
 
 The busiest ledger bounds a cluster's rate, so a replica should use several cores and still produce the serial
@@ -298,3 +300,71 @@ slices.
 One run of 220 million transfers on 10 million accounts, without FX, with one worker, a 3 GiB heap and a disk, on a busy
 machine with ample page cache: 1.68 million/s over the first 22 million and 1.90 million/s over the last, with no trend
 beyond the noise (1.67-2.23). The replica's files held 66 B per operation, the id index and checkpoints included.
+
+## Stages instead of shards
+
+### Problem
+
+On three eight-core machines, each with one node for 40 ledgers, a closed loop reached 620,000 transfers/s. The node thread was
+100% busy, 2.5 cores were idle, and the workers took 10% of a core: most slices were below the threshold. Shards cannot help
+there, and their proofs did not allow for id checks that complete later.
+
+### Design
+
+A replica has one account table, and one thread at a time runs its checks. Parsing, history records and id claims depend only
+on the log, so two workers do them ahead of that thread, through a ring of 16 plans. The running thread prepares any plan that
+no worker has taken. A node with several busy ledgers instead gives whole ledgers to its workers. `e8e8101` has the sharded
+design with the same storage, and `bac26ee` the stages.
+
+### One replica
+
+`ReplicaBenchmark DIRECTORY WORKERS WORKLOAD 40 30000000 SLICE 10 adaptive_workers=off`, on tmpfs, in millions of transfers/s. Each
+column is one eight-core AMD EPYC virtual machine, with the variants alternating. A workload's state hash is the same in all.
+
+| Variant | `clearing`, 4,000 | `clearing`, 1,100 | `tight-makers`, 2,000 |
+|---|---|---|---|
+| Shards, 1 worker | 1.50, 1.52, 1.65 | 1.74, 1.98, 2.18 | 1.35, 1.50, 1.59 |
+| Stages, 1 worker | 1.68, 1.75, 1.82 | 1.93, 2.03, 2.09 | 1.49, 1.51, 1.60 |
+| Shards, 3 workers | 2.45, 2.82, 3.00 | 2.90, 3.27, 3.54 | 1.90, 2.14, 2.47 |
+| Stages, 3 workers | 2.41, 2.61, 2.88 | 2.60, 2.68, 3.02 | 1.90, 2.03, 2.07 |
+| Shards, 7 workers | 3.08, 3.08, 3.14 | 2.93, 3.17, 3.74 | 1.87, 1.93 |
+
+**For one ledger on an idle machine, stages are 5% to 18% slower than shards.** With three workers a run took 28-40 CPU-seconds,
+generation included, instead of 37-47. We chose stages for that, for the small cluster, and because they need no proofs.
+
+Further variants, with 8 million transfers of `clearing`:
+
+| Variant | 1 worker, 4,000 | 3 workers, 2,000 | 3 workers, 1,100 |
+|---|---|---|---|
+| `5cb66c7`: shards, with the earlier history and id index | 1.94, 2.13, 2.62 | 4.11, 4.44, 5.55 | 3.27, 3.48, 3.60 |
+| Stages | 2.08, 2.23, 2.25 | 2.58, 2.70, 3.10 | 2.65, 3.01, 3.16 |
+| One worker only claims, the other only decodes; removed | | 2.78, 2.82, 2.87 | 2.74, 2.87, 3.03 |
+| That, with idle workers polling for 150 us instead of 25; removed | | | 2.99, 2.99, 3.05 |
+| Branching varints for ledgers and principals; kept, since it replaced a copy | 1.99, 2.26, 2.37 | | |
+| That, and an account's prefetch covers only its record; removed | 2.25, 2.26, 2.43 | 2.67, 2.72, 3.27 | |
+
+None of the last four is outside the noise. The thread that reads accounts keeps about half of the work, which bounds this design
+at roughly twice one worker's rate. A ledger that needs more would need shards again, behind the stages.
+
+### Three machines
+
+Closed loop, a window of 40,000, 1 million accounts, in thousands of transfers/s. The columns of a row alternated; the rows ran one
+after another on the same machines, and later ones include other changes.
+
+| Version | One ledger process | Two, with two workers each | Three |
+|---|---|---|---|
+| `f287b9e` with `workers=1`, alternating with the next row | 660, 483 | | |
+| `f287b9e`: ledgers side by side | 798, 594, 658 | | |
+| `791d049` | 672, 716 | | 932, 1,047 |
+| Also waiting slices joined, and background threads under `SCHED_BATCH` | 919, 937 | 991, 1,059 | 1,058, 997 |
+
+At `791d049` the node thread was 99% busy but used 59% of a core. We blamed the wait for the slowest worker; a wall-clock profile
+gave that 4-5%. Up to 15% was in `pthread_cond_signal`, waking the history's writer or an id check. We take that to be the woken
+thread preempting it, which `SCHED_BATCH` prevents. The two changes of the last row were not timed apart.
+
+### The busiest ledger of a large cluster
+
+At 3 million transfers/s the USD thread spent 15% of its samples waiting for claims. We had guessed that its slices were too small
+for the workers, and joined waiting slices for that reason, but ticks of 4 ms made them large enough. The profile showed a one-word
+filter of the running cold checks, which was cleared only when none ran, and so never under load. The map lookups behind it were
+about 45% of claiming. It is now an array of counts; its gain was not timed alone.

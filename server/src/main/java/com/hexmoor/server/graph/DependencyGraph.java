@@ -328,7 +328,7 @@ public final class DependencyGraph {
         }
         if (outcome != Outcome.UNDECIDED) {
             for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-                // Known outcomes come in bulk and wait for nothing here, so workers may resolve their entries.
+                // Known outcomes come in bulk and wait for nothing here, so their entries are resolved in bulk.
                 if (hasKnownOutcome || !entry.queue.resolveIfBlocked(entry, committed)) {
                     entry.queue.pool.decideEntry(entry, committed);
                 }

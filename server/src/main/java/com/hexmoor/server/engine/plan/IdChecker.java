@@ -8,7 +8,7 @@ import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.storage.ids.IdKey;
 import java.util.Arrays;
 
-/** Claims the ids of one shard. It uses only memory, and leaves what that cannot decide to a cold check. */
+/** Claims the ids of plans. It uses only memory, and leaves what that cannot decide to a cold check. */
 final class IdChecker extends Padded {
     private final IdIndex index;
     private final History history;
