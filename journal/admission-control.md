@@ -45,7 +45,8 @@ The ledgers' code changed between these builds too, so the rows do not isolate e
   got an outcome. Scaling it by the present backlog changed nothing, since it reopened whenever the queue emptied. It now adapts
   over seconds.
 - **A stalled ledger fills the window.** With EUR paused, only 6,237 and 6,858 transfers were sequenced before it became
-  unavailable, and the other ledgers kept 88% in the first second. The window now widens while a ledger is silent. Not charging
+  unavailable, and the other ledgers kept 88% in the first second. The window now widens while a ledger is silent, which
+  gave 10,724 and 95%. Not charging
   its operations at all was rejected: cold replicas are silent too.
 - **A window for each ledger was not built.** A connection's order lets a blocked operation hold up all later ones, and an FX
   transfer that waits for EUR would fill USD's window too.
@@ -57,6 +58,15 @@ At 200,000/s on the same machines, a restart of each zone in turn refused nothin
 worst 626 ms. In later restarts of one zone the worst second had 152 and 117 ms, and 82 and 80 ms with the window disabled, so
 the window may add to these peaks. From 1 s after all ledger nodes, or one zone, returned from a 10 s pause, nothing failed and the
 worst second had 21 and 29 ms; an earlier build had 284 and 229 ms.
+
+## A stalled ledger's memory
+
+`stalled-ledger` and its control `steady-load` each ran once for 600 s at 50,000/s on one eight-core machine, with default
+settings, and verified. Both miss the limit of 2%: resident memory grew by 5.4% and 3.8%, and the live heap by 6.9% and 7.6%. The id
+filters, which were still below their budget, account for 224 of 581 MiB and for 234 of 337 MiB. The rest is unexplained.
+
+When the ledger returned after 90 s, the other ledgers fell behind and were unavailable for about 5 s. After 600 s the cluster
+had 21% of its rate 10 s after the return. That is not solved.
 
 ## The first design: shedding by delay
 
