@@ -8,6 +8,9 @@ import java.util.function.Supplier;
  * first, however recently that was confirmed, and records the deletion in the journal before it removes the files.
  */
 final class SegmentDeleter {
+    /** Histories of similar size take turns, so this interval bounds the node's rate of deletions. */
+    private static final long TURN_POLL_NANOS = 50_000_000;
+
     private final ArchiveContext context;
     private final SegmentStore store;
     private final HistoryVolume volume;
@@ -34,11 +37,14 @@ final class SegmentDeleter {
         }
         if (nowNanos >= nextAttemptNanos) {
             nextAttemptNanos = context.drawPollDeadline();
-            if (volume.isAboveLimit() && (hasFailed || volume.hasMostDeletableBytes(this))) {
+            boolean isAboveLimit = volume.isAboveLimit();
+            if (isAboveLimit && (hasFailed || volume.hasMostDeletableBytes(this))) {
                 isBusy = true;
                 SegmentPrefix deleted = store.deleted;
                 context.compute(
                         queue, _ -> verifyNextSegment(deleted), this::commitDeletion, () -> finishAttempt(true));
+            } else if (isAboveLimit) {
+                nextAttemptNanos = Math.min(nextAttemptNanos, nowNanos + TURN_POLL_NANOS);
             }
         }
         return nextAttemptNanos;
