@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import java.util.Arrays;
@@ -114,9 +115,9 @@ final class LedgerGate {
 
     boolean refusesId(long principal, Operation operation) {
         for (int index = 0; index < load.stalledIds().size(); index++) {
-            if (load.stalledIds()
-                    .get(index)
-                    .contains(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation))) {
+            long low = IdKeys.getLow(operation);
+            long domain = IdKey.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, low);
+            if (load.stalledIds().get(index).contains(domain, operation.idHigh, low)) {
                 return true;
             }
         }

@@ -6,19 +6,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Ids that gateways refuse, because too many of their cold checks already wait for the archive: those of one space, such
- * as a principal, through the unsigned id (lastHigh, lastLow).
+ * Ids that gateways refuse, because too many of their cold checks already wait for the archive: those of one domain of the
+ * id index, through the unsigned id (lastHigh, lastLow).
  */
-public record StalledIds(long space, long lastHigh, long lastLow) {
-    public boolean contains(long idSpace, long high, long low) {
+public record StalledIds(long domain, long lastHigh, long lastLow) {
+    public boolean contains(long idDomain, long high, long low) {
         int order = high == lastHigh ? Long.compareUnsigned(low, lastLow) : Long.compareUnsigned(high, lastHigh);
-        return idSpace == space && order <= 0;
+        return idDomain == domain && order <= 0;
     }
 
     static void encodeAll(List<StalledIds> ranges, ByteWriter out) {
         out.writeVarint(ranges.size());
         for (StalledIds range : ranges) {
-            out.writeSignedVarint(range.space).writeSignedVarint(range.lastHigh).writeSignedVarint(range.lastLow);
+            out.writeSignedVarint(range.domain).writeSignedVarint(range.lastHigh).writeSignedVarint(range.lastLow);
         }
     }
 

@@ -16,6 +16,9 @@ final class IdArchive {
     /** Each replica leaves the upload to the one before it for this many rounds, so that a file is sent once. */
     private static final int UPLOAD_DELAY_ROUNDS = 3;
 
+    /** Copies must not take the disk near its reserve, so each needs this many times its size. */
+    private static final int MIN_SPARE_PER_DOWNLOAD = 256;
+
     private static final long LOG_INTERVAL_NANOS = 10_000_000_000L;
 
     private final NodeRuntime runtime;
@@ -97,7 +100,7 @@ final class IdArchive {
         String temporaryName = name.text() + ".tmp";
         boolean isValid = tryWithFile(directory.createFile(temporaryName), file -> {
             long size = archive.getSize(getKey(name));
-            if (size == Archive.ABSENT || size > directory.getSpareBytes()) {
+            if (size == Archive.ABSENT || size > directory.getSpareBytes() / MIN_SPARE_PER_DOWNLOAD) {
                 return false;
             }
             IdLayout.PageReader copier = (offset, target, length) -> {

@@ -111,7 +111,7 @@ public final class IdIndex {
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         runner = new ColdCheckRunner(runtime, records, directory, sealedFiles, archive, limits);
         checks = new ColdChecks(runner, records, this::claimFresh);
-        stalledIds = new StalledIdFinder(checks, limits.runningCheckCount());
+        stalledIds = new StalledIdFinder(checks, limits.runningCheckCount() / 8);
         try {
             if (manifest != null) {
                 decodeManifest(new ByteReader(manifest));
@@ -264,9 +264,9 @@ public final class IdIndex {
         return checks.hasChecks() ? runner.getLocalDelayNanos(runtime.getNanoTime()) : 0;
     }
 
-    /** Returns the ids that gateways must refuse for now. */
-    public List<StalledIds> findStalledIds() {
-        return stalledIds.findRanges(runner.getSlowCount(), view.sealedIntervals, runtime.getNanoTime());
+    /** Returns the ids that gateways must refuse, so that about maxWaitingCount checks at most wait for the archive. */
+    public List<StalledIds> findStalledIds(int maxWaitingCount) {
+        return stalledIds.findRanges(runner.getSlowCount(), maxWaitingCount, view.sealedIntervals, runtime.getNanoTime());
     }
 
     public Statistics getStatistics() {

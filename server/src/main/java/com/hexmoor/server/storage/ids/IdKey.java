@@ -13,7 +13,7 @@ public record IdKey(long hash, long space, long high, long low) {
      * Returns the set of ids within which intervals are formed. A space has one domain for UUIDs of version 4, one for
      * version 7 and one for all other ids, so a principal's random UUIDs never cover its ordered ids.
      */
-    static long getDomain(long space, long high, long low) {
+    public static long getDomain(long space, long high, long low) {
         int variantAndVersion = (int) (((low >>> 62) << 4) | ((high >>> 12) & 0xF));
         int format = switch (variantAndVersion) {
             case 0x24 -> RANDOM_UUID;
@@ -21,10 +21,6 @@ public record IdKey(long hash, long space, long high, long low) {
             default -> 0;
         };
         return (space << 2) | format;
-    }
-
-    static long getSpace(long domain) {
-        return domain >> 2;
     }
 
     static boolean isRandomDomain(long domain) {

@@ -22,8 +22,8 @@ final class SealedFiles {
     private static final int MAX_ROUND_FILES = 32;
     private static final int MAX_UNCONFIRMED_FILES = 1024;
     private static final int MAX_COUNTED_FILES = 1024;
-    private static final int MAX_CACHED_FILES = 16;
-    private static final int MIN_CACHED_READ_COUNT = 64;
+    private static final int MAX_CACHED_FILES = 256;
+    private static final int MIN_CACHED_READ_COUNT = 32;
 
     /**
      * Every file through startedPosition is archived, except the unconfirmed ones. Those include any partition that no

@@ -34,6 +34,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     IdIndex index;
     Checkpoint confirmed = new Checkpoint(null, 0, Set.of());
     long localHistoryPosition;
+    boolean areRecordsAvailable = true;
 
     private final long memoryBytes;
     private final Map<IdKey, Long> firstPositions = new HashMap<>();
@@ -211,7 +212,10 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
 
     @Override
     public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
-        queue.execute(() -> task.accept(getMatcher()), onDone);
+        // A request to an archive that does not answer blocks.
+        if (areRecordsAvailable) {
+            queue.execute(() -> task.accept(getMatcher()), onDone);
+        }
     }
 
     private void execute(long position) {

@@ -67,6 +67,23 @@ class SealedIdsTest {
     }
 
     @Test
+    void stalledRetriesOfRandomIdsAreRefusedLastAndSeparately() {
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.MIXED, 10_000);
+        fixture.getArchive().setFailureProbability(1);
+        fixture.areRecordsAvailable = false;
+        List.copyOf(fixture.log.subList(0, 600)).forEach(fixture::submit);
+        Map<Integer, Integer> domainCountsByLimit = new TreeMap<>(Map.of(500, 3, 10_000, 2));
+        domainCountsByLimit.forEach((maxWaitingCount, domainCount) -> {
+            fixture.harness.runFor(5 * Scheduler.SECOND);
+            IdKey fresh = IdPattern.UUID7.createKey(20_000, fixture.random);
+            long domain = IdKey.getDomain(fresh.space(), fresh.high(), fresh.low());
+            assertThat(fixture.index.findStalledIds(maxWaitingCount))
+                    .hasSize(domainCount)
+                    .noneMatch(range -> range.contains(domain, fresh.high(), fresh.low()));
+        });
+    }
+
+    @Test
     void aLateArrivalIsClaimedOnceByItsFirstUse() {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.OUTLIERS, 10_000);
         // An outlier took this counter value's turn.
@@ -214,7 +231,7 @@ class SealedIdsTest {
         IdIndexFixture fixture = createFixture();
         fixture.submitSteadily(pattern, idCount);
         // Outliers make some partitions count as often read for a while.
-        fixture.harness.runFor(200 * Scheduler.SECOND);
+        fixture.harness.runFor(260 * Scheduler.SECOND);
         fixture.runArchiveRounds(true);
         assertThat(fixture.listFiles(".partition")).isEmpty();
         return fixture;
