@@ -3,8 +3,8 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.engine.rules.IdKeys;
-import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.wire.ClusterHealth;
 import java.util.Arrays;
 

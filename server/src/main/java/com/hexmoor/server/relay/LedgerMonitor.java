@@ -150,6 +150,8 @@ final class LedgerMonitor {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport fullest = null;
         List<StalledIds> stalledIds = List.of();
+        // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
+        int unstalledCount = 0;
         for (ReplicaPeer replica : live) {
             ReplicaReport report = Objects.requireNonNull(replica.report);
             // A standby hosts fewer ledgers, so its short backlog would hide that of the replicas that answer.
@@ -157,6 +159,7 @@ final class LedgerMonitor {
                 backlogMillis = Math.min(
                         backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
                 stalledIds = report.stalledIds().size() > stalledIds.size() ? report.stalledIds() : stalledIds;
+                unstalledCount += report.serving() && report.stalledIds().isEmpty() ? 1 : 0;
             }
             if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
                 fullest = report;
@@ -168,7 +171,7 @@ final class LedgerMonitor {
                         (int) backlogMillis,
                         fullest.freeAccountCount(),
                         fullest.executedPosition(),
-                        stalledIds,
+                        unstalledCount >= 2 ? List.of() : stalledIds,
                         live.stream()
                                 .allMatch(
                                         replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));

@@ -18,7 +18,9 @@ public record StalledIds(long domain, long lastHigh, long lastLow) {
     static void encodeAll(List<StalledIds> ranges, ByteWriter out) {
         out.writeVarint(ranges.size());
         for (StalledIds range : ranges) {
-            out.writeSignedVarint(range.domain).writeSignedVarint(range.lastHigh).writeSignedVarint(range.lastLow);
+            out.writeSignedVarint(range.domain)
+                    .writeSignedVarint(range.lastHigh)
+                    .writeSignedVarint(range.lastLow);
         }
     }
 

@@ -266,7 +266,8 @@ public final class IdIndex {
 
     /** Returns the ids that gateways must refuse, so that about maxWaitingCount checks at most wait for the archive. */
     public List<StalledIds> findStalledIds(int maxWaitingCount) {
-        return stalledIds.findRanges(runner.getSlowCount(), maxWaitingCount, view.sealedIntervals, runtime.getNanoTime());
+        return stalledIds.findRanges(
+                runner.getSlowCount(), maxWaitingCount, view.sealedIntervals, runtime.getNanoTime());
     }
 
     public Statistics getStatistics() {
