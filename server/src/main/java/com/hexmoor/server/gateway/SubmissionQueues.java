@@ -81,8 +81,11 @@ final class SubmissionQueues {
             scheduledConnectionCount++;
             markReady(connection);
         }
-        // A principal may take half of the memory that the others leave.
+        // A principal may take half of the memory that the others leave. One frame may always wait: otherwise each
+        // retry
+        // of a large frame would fill the window once, and the window would stay idle and never grow.
         while (principal.queuedBytes > settings.maxUnplacedBytes() - queuedBytes
+                && queuedBytes > frame.getMemoryBytes()
                 && !connection.queuedFrames.isEmpty()) {
             serveFrame(connection, false, nowNanos);
         }
