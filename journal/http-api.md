@@ -30,7 +30,7 @@ four cores**, so the times are upper bounds. The load is closed loop, with two-l
 | 1 | 256 | 14,928; 8,289; 7,695 | 54-162 |
 | 1 | 1,024 | 7,733; 16,344; 5,912 | 828-1,526 |
 
-The batched target held in these six runs. The unbatched one held in two of six. An unbatched request cost the gateway
+The batched aim held in these six runs. The unbatched one held in two of six. An unbatched request cost the gateway
 about 105-140 us of CPU, and it never used more than 1.7 of its cores, so the limit seems to be the shared machine. That
 needs confirming on an idle one. An earlier run at a load average of 145 gave 132,000/s and 2,003/s.
 
