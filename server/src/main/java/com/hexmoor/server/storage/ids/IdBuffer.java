@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.server.runtime.CacheLines;
 import java.util.Arrays;
 
 /**
@@ -71,6 +72,17 @@ final class IdBuffer implements IdSource {
         minPosition = Math.min(minPosition, position);
         maxPosition = Math.max(maxPosition, position);
         entryCount++;
+    }
+
+    /** Loads the memory that about count more claims will write. The caller must consume the result. */
+    long prefetchTails(int count) {
+        long sum = 0;
+        for (Shard shard : shards) {
+            int limit = Math.min(shard.lowKeys.length, shard.count + count / shards.length + 2);
+            sum += CacheLines.load(shard.claims, CLAIM_LONGS * shard.count, CLAIM_LONGS * limit)
+                    + CacheLines.load(shard.lowKeys, shard.count, limit);
+        }
+        return sum;
     }
 
     /** Returns the position that claimed the id, or 0. */

@@ -9,6 +9,7 @@ import java.util.List;
  * for each key prefix. It grows, and drops the keys that are no longer hot, by rebuilding one page at a time.
  */
 final class IdFilter {
+    private static final int BACKLOG_BITS_PER_KEY = 8;
     private static final int REBUILD_BITS_PER_KEY = 22;
     private static final int TARGET_BITS_PER_KEY = 66;
     private static final int MIN_PAGE_BLOCKS = 32;
@@ -99,6 +100,13 @@ final class IdFilter {
         long keyCount = hotCount + removedCount - removedCounts[nextPageIndex];
         return (long) pages.length * (length - PAGE_START) * Long.SIZE < keyCount * REBUILD_BITS_PER_KEY
                 && (getTargetLength(hotCount) > length || 4 * hotCount <= 3 * keyCount);
+    }
+
+    /** Returns whether the next page could grow, and is so crowded that many fresh ids would need cold checks. */
+    boolean isFarBehind(long hotCount) {
+        int length = pages[nextPageIndex].length;
+        return (long) pages.length * (length - PAGE_START) * Long.SIZE < hotCount * BACKLOG_BITS_PER_KEY
+                && getTargetLength(hotCount) > length;
     }
 
     /** Replaces the next page. One may be in progress at a time. */

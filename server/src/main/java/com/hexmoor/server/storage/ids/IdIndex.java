@@ -130,7 +130,7 @@ public final class IdIndex {
 
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
-        return filter.prefetchAll(hashes, count);
+        return buffers.getActive().prefetchTails(count) + filter.prefetchAll(hashes, count);
     }
 
     /**
@@ -250,7 +250,7 @@ public final class IdIndex {
         boolean mayBeBehind = needsMaintenance || newClaimCount >= maintenanceClaimCount;
         return (mayBeBehind
                         && getHotCount() >= MIN_BACKLOG_ENTRY_COUNT
-                        && (buffers.isBacklogged() || tiers.isBacklogged()))
+                        && (buffers.isBacklogged() || tiers.isBacklogged() || filter.isFarBehind(getHotCount())))
                 || (checks.hasChecks() && runner.getLocalCount() > limits.runningCheckCount());
     }
 
@@ -377,7 +377,7 @@ public final class IdIndex {
         if (isRebuildingFilter || !filter.needsRebuild(getHotCount(), tiers.getRemovedCount())) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextRebuildNanos) {
+        if (nowNanos < nextRebuildNanos && !filter.isFarBehind(getHotCount())) {
             return nextRebuildNanos;
         }
         isRebuildingFilter = true;

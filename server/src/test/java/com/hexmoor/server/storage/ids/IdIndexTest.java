@@ -129,6 +129,15 @@ class IdIndexTest {
     }
 
     @Test
+    void reportsBacklogUntilTheFilterHasGrown() {
+        var fixture = new IdIndexFixture(4, 32 << 20, Map.of());
+        fixture.submitFresh(IdPattern.RANDOM, 30_000);
+        assertThat(fixture.index.isBacklogged()).isTrue();
+        fixture.harness.runUntil(() -> !fixture.index.isBacklogged());
+        assertThat(fixture.index.getStatistics().filterBytes()).isGreaterThan(4 * 30_000);
+    }
+
+    @Test
     void openingDetectsFlippedBitAtEveryOffsetAndMissingFile() {
         var fixture = new IdIndexFixture(5, 1 << 16, Map.of());
         fixture.submitFresh(IdPattern.RANDOM, 30);
