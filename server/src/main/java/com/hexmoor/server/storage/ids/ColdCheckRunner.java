@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * those that need only the local disk never wait for it.
  */
 final class ColdCheckRunner {
-    /** For each pool. A thread exists only while it is used. */
-    private static final int THREAD_COUNT = 16;
+    /** More would only split the searches into smaller batches. */
+    private static final int LOCAL_THREAD_COUNT = 4;
+
+    private static final int ARCHIVE_THREAD_COUNT = 16;
 
     private static final int LOCAL_SEARCH_BATCH_SIZE = 1024;
     private static final int MIN_LOCAL_BATCH_SIZE = 32;
@@ -78,12 +80,12 @@ final class ColdCheckRunner {
         this.records = records;
         this.sealedFiles = sealedFiles;
         var summaries = new SummaryCache(limits.summaryCacheBytes());
-        for (int index = 0; index < THREAD_COUNT; index++) {
+        for (int index = 0; index < LOCAL_THREAD_COUNT; index++) {
             local.idleWorkers.add(new Worker(
                     runtime.createBackgroundQueue("id-check"),
                     new ColdSearch(directory, sealedFiles, summaries, null)));
         }
-        for (int index = 0; index < THREAD_COUNT; index++) {
+        for (int index = 0; index < ARCHIVE_THREAD_COUNT; index++) {
             archived.idleWorkers.add(new Worker(
                     runtime.createBackgroundQueue("id-archive-check"),
                     new ColdSearch(directory, sealedFiles, summaries, archive)));
@@ -180,7 +182,7 @@ final class ColdCheckRunner {
             // Latency dominates a read of a record or of the archive, so those are spread over all threads.
             int waitingCount = pool.searches.size() + pool.matches.size();
             int batchSize = Math.clamp(
-                    Math.ceilDiv(waitingCount, THREAD_COUNT), pool == local ? MIN_LOCAL_BATCH_SIZE : 1, MAX_BATCH_SIZE);
+                    Math.ceilDiv(waitingCount, pool == local ? LOCAL_THREAD_COUNT : ARCHIVE_THREAD_COUNT), pool == local ? MIN_LOCAL_BATCH_SIZE : 1, MAX_BATCH_SIZE);
             if (pool.searches.isEmpty()
                     || (!pool.matches.isEmpty()
                             && pool.matches.getFirst().startNanos <= pool.searches.getFirst().startNanos)) {
