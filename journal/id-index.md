@@ -1,5 +1,7 @@
 # The id index
 
+This is the first version of the index. [Ids whose cost does not grow with age](id-partitions.md) replaced it.
+
 ## Problem
 
 Every transfer needs an id check, ids never expire, and over 99% of the checks are for a fresh random id. A replica has

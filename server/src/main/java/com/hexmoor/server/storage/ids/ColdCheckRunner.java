@@ -182,7 +182,9 @@ final class ColdCheckRunner {
             // Latency dominates a read of a record or of the archive, so those are spread over all threads.
             int waitingCount = pool.searches.size() + pool.matches.size();
             int batchSize = Math.clamp(
-                    Math.ceilDiv(waitingCount, pool == local ? LOCAL_THREAD_COUNT : ARCHIVE_THREAD_COUNT), pool == local ? MIN_LOCAL_BATCH_SIZE : 1, MAX_BATCH_SIZE);
+                    Math.ceilDiv(waitingCount, pool == local ? LOCAL_THREAD_COUNT : ARCHIVE_THREAD_COUNT),
+                    pool == local ? MIN_LOCAL_BATCH_SIZE : 1,
+                    MAX_BATCH_SIZE);
             if (pool.searches.isEmpty()
                     || (!pool.matches.isEmpty()
                             && pool.matches.getFirst().startNanos <= pool.searches.getFirst().startNanos)) {
