@@ -29,11 +29,13 @@ final class ClusterGenerator {
     private static final long MESSAGE_LIMIT_SALT = 64L << 40;
 
     private static final long RECOVERY_SALT = 41L << 40;
+    private static final long GATEWAY_LIMIT_SALT = 83L << 40;
     private static final double SMALL_MESSAGE_LIMIT_PROBABILITY = 0.3;
 
     /** An override that only the simulator has: the size limit of a message between nodes. */
     private static final String MAX_MESSAGE_BYTES = "max_message_bytes";
 
+    private final RandomChoices gatewayLimitRandom;
     private final RandomChoices messageLimitRandom;
     private final RandomChoices recoveryRandom;
     private final RandomChoices random;
@@ -47,6 +49,7 @@ final class ClusterGenerator {
         this.random = random;
         IdGenerator.drawSettings(seed, settings);
         recoveryRandom = new RandomChoices(new SplittableRandom(seed ^ RECOVERY_SALT).split());
+        gatewayLimitRandom = new RandomChoices(new SplittableRandom(seed ^ GATEWAY_LIMIT_SALT).split());
         messageLimitRandom = new RandomChoices(new SplittableRandom(seed ^ MESSAGE_LIMIT_SALT).split());
         scaleOutRandom = new RandomChoices(new SplittableRandom(seed ^ SCALE_OUT_SALT).split());
     }
@@ -66,6 +69,9 @@ final class ClusterGenerator {
                 leafRelaysPerZone);
         drawSettings(scenario);
         drawRecoverySettings();
+        if (scenario == Scenario.RANDOM_FAULTS && gatewayLimitRandom.drawChance(0.3)) {
+            drawGatewayMemoryLimits();
+        }
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
         var cluster = new SimulatedCluster(
@@ -152,6 +158,15 @@ final class ClusterGenerator {
         }
     }
 
+    /** A gateway sizes these limits for a heap of at least 64 MiB, so a small simulated heap does not lower them. */
+    private void drawGatewayMemoryLimits() {
+        drawSetting(gatewayLimitRandom, "gateway_max_queries", 128, 512);
+        drawSetting(gatewayLimitRandom, "gateway_max_balance_items", 200, 2000);
+        drawSetting(gatewayLimitRandom, "gateway_grace_operations", 20, 2000);
+        drawSetting(gatewayLimitRandom, "gateway_max_client_queued_bytes", 16 << 10, 256 << 10);
+        drawSetting(gatewayLimitRandom, "gateway_max_buffered_bytes", 64 << 10, 1 << 20);
+    }
+
     /** Draws limits and timeouts so tight that they delay or refuse work even when nothing fails. */
     private void drawStressSettings() {
         if (random.drawChance(0.5)) {
@@ -170,7 +185,11 @@ final class ClusterGenerator {
     }
 
     private void drawSetting(String name, long minimum, long maximum) {
-        settings.put(name, Long.toString(random.drawLogUniform(minimum, maximum)));
+        drawSetting(random, name, minimum, maximum);
+    }
+
+    private void drawSetting(RandomChoices source, String name, long minimum, long maximum) {
+        settings.put(name, Long.toString(source.drawLogUniform(minimum, maximum)));
     }
 
     private void drawPowerOfTwo(String name, int minimumExponent, int maximumExponent) {
