@@ -42,5 +42,10 @@ replica. Limits derived from the heap were not enough; each row is what the next
 | 40 | Messages that wait for the node thread, 8 MB, or that an idle reader retained, 3 MB | Half the limit; local readers |
 | 40 | Late outcomes of sparse ledgers: 9 MB | Four bytes each |
 | 40 | Concurrent uploads of tails: 17 MB | Queues and buffers that the replicas share |
+| 40 | Once ids had outgrown their filters, catch-up slices of up to 1 MiB became cold checks whole: about 28 MB against 8 | The replica names the size of a slice from the log; a relay's backfill comes in 32 KiB; the graph's estimate covers id checks |
 
-The wrong guess was that the graph dominates. It never took more than a sixth of the heap; most was a small buffer times 40.
+We first guessed that one structure dominates. Until the last row, most of it was a small buffer times 40.
+
+Before that row's remedies, two of three ledger nodes died in each run on three eight-core machines. Afterwards such a node holds
+200,000/s for about 28 s, until random ids outgrow the filters. It then acknowledges 126,000 to 130,000/s, refuses the rest, and
+spends half of its time collecting garbage.

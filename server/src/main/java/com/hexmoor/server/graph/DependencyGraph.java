@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * entries, which may settle further checks. Changes take effect in {@link #drain}.
  */
 public final class DependencyGraph {
-    // The heap of an operation with its decision, and of an unordered leg with its sums, spare capacity included.
-    private static final int OPERATION_BYTES = 384;
+    // The heap of an operation with its decision and id check, and of an unordered leg with its sums, spare capacity
+    // included.
+    private static final int OPERATION_BYTES = 576;
     private static final int UNORDERED_LEG_BYTES = 64;
 
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;

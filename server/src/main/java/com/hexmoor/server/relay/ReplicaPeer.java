@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a relay knows about one replica over one link. */
 final class ReplicaPeer {
+    /** A replica checks its memory limits only between slices. */
+    private static final int BACKFILL_SLICE_BYTES = 32 << 10;
+
     /** Estimates the operation count of a slice, which the relay does not count. */
     private static final int TYPICAL_ITEM_BYTES = 44;
 
@@ -97,9 +100,11 @@ final class ReplicaPeer {
         return slice != null && accepted && slice.getStart().position() < head.position();
     }
 
-    /** Sends the slice before its tick if one more batch could make it exceed a message. */
+    /** Sends the slice before its tick if one more batch could make it exceed a message, or if it is a backfill's piece. */
     void sendSliceIfLarge(LogCursor head, long nowNanos) {
-        if (slice != null && slice.getByteCount() >= node.getMaxSliceBytes()) {
+        if (slice != null
+                && (slice.getByteCount() >= node.getMaxSliceBytes()
+                        || (backfillCursor != null && slice.getByteCount() >= BACKFILL_SLICE_BYTES))) {
             writeSections(head, nowNanos);
             node.output.flush();
         }

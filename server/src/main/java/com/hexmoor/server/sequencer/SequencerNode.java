@@ -87,7 +87,8 @@ public final class SequencerNode implements Node {
             switch (type) {
                 case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
                 case MessageType.FETCH_SLICE ->
-                    slices.onFetchSlice(link, message.readVarintAsInt(), LogCursor.decode(message));
+                    slices.onFetchSlice(
+                            link, message.readVarintAsInt(), LogCursor.decode(message), message.readVarintAsInt());
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);

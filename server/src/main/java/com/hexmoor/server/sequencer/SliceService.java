@@ -30,6 +30,7 @@ final class SliceService {
         final Slice slice;
         LogCursor end;
         int stepCount;
+        int maxBytes;
 
         Scan(Link link, int ledger, LogCursor start) {
             this.link = link;
@@ -38,9 +39,12 @@ final class SliceService {
             end = start;
         }
 
-        /** Returns whether the batches continue from the current end. */
+        /** Adds batches until the slice has maxBytes, and returns whether they continue from the current end. */
         boolean addEntries(List<LogEntry> entries) {
             for (LogEntry entry : entries) {
+                if (slice.getByteCount() >= maxBytes) {
+                    break;
+                }
                 if (entry.getType() == SequencerState.BATCH_ENTRY) {
                     BatchEntry decoded = BatchEntry.decode(entry);
                     if (!decoded.batch().start().equals(end)) {
@@ -75,8 +79,11 @@ final class SliceService {
         maxSliceBytes = runtime.getCluster().settings().getInt("slice_max_bytes", 1 << 20);
     }
 
-    void onFetchSlice(Link link, int ledger, LogCursor cursor) {
-        waitingScans.put(new Requester(link.getPeer(), ledger), new Scan(link, ledger, cursor));
+    /** The reply ends with the batch that brings it to maxBytes, because the replica executes it in one piece. */
+    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes) {
+        var scan = new Scan(link, ledger, cursor);
+        scan.maxBytes = Math.clamp(maxBytes, 1, maxSliceBytes);
+        waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
 
     /** Starts waiting requests whose links have room, until one needs the background queue. */
@@ -111,7 +118,7 @@ final class SliceService {
         boolean isAtGap = log.getSegments().containsKey(index);
         if (isAtGap
                 || scan.end.position() == committedState.getPosition()
-                || scan.slice.getByteCount() >= maxSliceBytes
+                || scan.slice.getByteCount() >= scan.maxBytes
                 || scan.stepCount++ == MAX_SCANNED_STEPS) {
             finishScan(scan, Slice.STATUS_TRUNCATED);
             return;

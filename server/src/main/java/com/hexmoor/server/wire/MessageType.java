@@ -14,7 +14,7 @@ public final class MessageType {
     /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
     public static final int BATCHES_UNAVAILABLE = 42;
 
-    /** Replica to sequencer: varint ledger, {@link LogCursor}. */
+    /** Replica to sequencer: varint ledger, {@link LogCursor}, varint size at which the slice ends. */
     public static final int FETCH_SLICE = 43;
 
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */

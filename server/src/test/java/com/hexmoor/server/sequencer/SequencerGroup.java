@@ -152,6 +152,7 @@ final class SequencerGroup {
     ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor) {
         var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
         cursor.encode(request);
+        request.writeVarint(Integer.MAX_VALUE);
         send(ledgerProcesses.getFirst(), sequencer, request);
         waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
         ByteReader reply = sliceReplies.removeFirst();

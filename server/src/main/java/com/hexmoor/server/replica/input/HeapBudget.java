@@ -85,7 +85,9 @@ public final class HeapBudget {
     /** One replica's part. Its graph and its accounts may also use what the node's other replicas leave. */
     public final class Share {
         private final double fraction;
-        private long graphBytes;
+        /** Workers that execute other replicas read it. */
+        private volatile long graphBytes;
+
         private long stalledBytes;
         private long accountCount;
 
@@ -115,7 +117,16 @@ public final class HeapBudget {
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */
         boolean checkGraphFull(long newGraphBytes) {
             graphBytes = newGraphBytes;
-            return graphBytes > maxGraphBytes * fraction && sumShares(share -> share.graphBytes) > maxGraphBytes;
+            if (graphBytes <= maxGraphBytes * fraction / 4) {
+                return false;
+            }
+            // Every replica can overshoot by one slice, so far above the limit none keeps its whole part.
+            return sumShares(share -> share.graphBytes)
+                    > (graphBytes > maxGraphBytes * fraction ? maxGraphBytes : maxGraphBytes * 3 / 2);
+        }
+
+        void setGraphBytes(long newGraphBytes) {
+            graphBytes = newGraphBytes;
         }
 
         /** Records the replica's stalled checks, and returns whether they take half of what its graph may. */

@@ -83,6 +83,7 @@ public final class InputRunner {
         maxArchiveCheckCount = Math.clamp(fittingCount, 256, MAX_STALLED_CHECKS / 2);
         this.memory = memory;
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
+
         memory.setAccountCount(engine.getAccountCount());
         double historyTurnBytes = Math.max(
                 MIN_HISTORY_TURN_BYTES,
@@ -117,6 +118,7 @@ public final class InputRunner {
         }
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
         balances.doWork();
+        memory.setGraphBytes(engine.estimateUndecidedBytes());
         turnBytes = 0;
         return deadline;
     }
@@ -151,6 +153,7 @@ public final class InputRunner {
             while (turnBytes < TURN_BYTES && canExecuteOnWorker(inbox.peek()) && !isBlocked()) {
                 turnBytes += executeItem(nowNanos, false);
             }
+            memory.setGraphBytes(engine.estimateUndecidedBytes());
         } catch (CorruptDataException failure) {
             workerFailure = failure;
         }

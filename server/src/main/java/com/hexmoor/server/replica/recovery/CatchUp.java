@@ -33,6 +33,8 @@ public final class CatchUp {
     private final PeerLinks peers;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
+    /** An undecided operation takes about 20 times the size of its item. */
+    private final int maxSliceBytes;
 
     private final List<NodeConfig> sequencers;
 
@@ -60,6 +62,7 @@ public final class CatchUp {
         this.ledger = ledger;
         this.inbox = inbox;
         this.peers = peers;
+        maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
         // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
         // by far.
         double relativeLoad = Math.max(
@@ -201,6 +204,7 @@ public final class CatchUp {
             message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
             cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
+            message.writeVarint(maxSliceBytes);
         } else {
             return null;
         }
