@@ -150,9 +150,13 @@ final class SequencerGroup {
 
     /** Returns the reply to one FETCH_SLICE, from its status on. */
     ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor) {
+        return fetchSlice(sequencer, ledger, cursor, Integer.MAX_VALUE);
+    }
+
+    ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor, int maxBytes) {
         var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
         cursor.encode(request);
-        request.writeVarint(Integer.MAX_VALUE);
+        request.writeVarint(maxBytes);
         send(ledgerProcesses.getFirst(), sequencer, request);
         waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
         ByteReader reply = sliceReplies.removeFirst();

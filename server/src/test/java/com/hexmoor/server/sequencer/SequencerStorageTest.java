@@ -6,6 +6,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -90,6 +91,19 @@ class SequencerStorageTest {
                 .sum();
         assertThat(group.readMetric(group.findLeader(), "hexmoor_log_appended_bytes_total"))
                 .isLessThan(2.0 * chunkBytes);
+    }
+
+    @Test
+    void endsSliceWithTheBatchThatReachesTheRequestedSize() {
+        group.commitChunks(USD, 10);
+        group.checkAcknowledgements();
+
+        ByteReader reply = group.fetchSlice(0, USD, LogCursor.START, 1);
+
+        assertThat(reply.readByte()).isEqualTo(Slice.STATUS_OK);
+        assertThat(LogCursor.decode(reply)).isEqualTo(LogCursor.START);
+        assertThat(LogCursor.decode(reply))
+                .isEqualTo(group.publishedLog.batches.firstEntry().getValue().end());
     }
 
     @Test
