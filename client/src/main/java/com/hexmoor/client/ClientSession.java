@@ -24,6 +24,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     /** How long a gateway that answers pings may complete nothing while operations wait. Scans may take longer. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** How long a round's resends may wait for their refusals before a stalled gateway is left with them in flight. */
+    private static final long RESEND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final Refusal HELD = new Refusal(
@@ -48,6 +51,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private long nowNanos;
     private long connectedNanos;
     private long progressNanos;
+    private long resendDeadlineNanos;
     private Refusal latestRefusal = PendingCalls.NO_ANSWER;
     private boolean isSequencerUnreachable;
     private boolean isGatewayStopping;
@@ -148,6 +152,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         nowNanos = clock.getAsLong();
         principal = welcome.principal();
         connectedNanos = nowNanos;
+        resendDeadlineNanos = nowNanos;
         progressNanos = nowNanos;
         isSequencerUnreachable = false;
         isGatewayStopping = false;
@@ -217,8 +222,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             handleReply(ReplyFrame.decode(body));
         } else if (type == FrameType.RESUMED) {
             rounds.finishRound();
+            resendDeadlineNanos = nowNanos;
             disconnectIfStalled();
             if (connector.isConnected()) {
+                resendDeadlineNanos = nowNanos + RESEND_TIMEOUT_NANOS;
                 queue.addResends(calls.streamUnsentBatches());
             }
         }
@@ -311,7 +318,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             connector.disconnect("it is shutting down");
         } else if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
             connector.disconnect("it reaches no sequencer");
-        } else if (calls.hasBatches() && nowNanos - progressNanos >= STALL_NANOS) {
+        } else if (calls.hasBatches()
+                && nowNanos - progressNanos >= STALL_NANOS
+                && nowNanos - resendDeadlineNanos >= 0) {
             connector.abandonGateway("it completes no operation");
         }
     }

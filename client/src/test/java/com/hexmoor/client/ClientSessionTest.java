@@ -219,6 +219,24 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void awaitsRefusalOfAResendBeforeLeavingAStalledGateway() {
+        timeoutMillis = 4500;
+        FakeGateways.Link first = connect(2, true);
+        submit(1);
+        advanceTime(2850, true);
+        first.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        advanceTime(200, true);
+        assertThat(first.receivedIds).containsExactly(1L, 1L);
+        first.sendError(1, ErrorCode.LEDGER_UNAVAILABLE);
+        advanceTime(200, true);
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+        assertThat(second.gateway).isEqualTo(1);
+        second.sendError(1, ErrorCode.FORBIDDEN);
+
+        assertThat(results).containsExactly(entry(1L, ResultCode.FORBIDDEN));
+    }
+
+    @Test
     void reportsRefusalWhenEveryAttemptWasRefused() {
         FakeGateways.Link link = connect(1, true);
         submit(1);
