@@ -130,6 +130,60 @@ violations in 25,311. That test also runs every slice on three threads, which no
 With one leaf paused in each zone, `RelayTreeFaultTest` took 6.1 s to get 200 more acknowledgements: a ledger node
 leaves a silent leaf only when the link times out.
 
+## The audit of format version 2
+
+The archive, snapshots, cold checks, layout changes, the migration and `restore` were new, and the audit omitted HTTP, statements and
+account pages. Its ids were random, so none would have reached a sealed partition.
+
+| Question | Options | Choice |
+|---|---|---|
+| HTTP | Its own checkers; or translate each response to the binary reply | Translate, with a parser that shares no code with the gateway's writer |
+| Statements | Check each entry; or also that none is missing | Both. The replay matches each committed leg against the statements whose time range has begun. |
+| Restore | A second recording; or a hash of each position | Hashes, 8 bytes a position. Retries before the second replay show a lost id, or one kept from beyond the position. |
+
+### Runs
+
+Eleven four-core machines ran 40 ledgers, with one eight-core machine for MinIO and one for the audit: 200,000 operations a second
+for 320 s. Each run started on release 1.0.0 and migrated after a power loss everywhere, with kills during the migration. Then came
+kills, pauses, two partitions, each USD disk and two sequencers' disks wiped as soon as `/readyz` allowed, a 24 s archive outage with
+another wipe in it, slow disks, an added ledger and node, two moves, two more power losses, and a restore from the live archive.
+Runs 11 and 12 also replaced a machine. Segments had 2 MiB, nodes kept 100 MB of history, and id partitions had 524,288 positions.
+
+| Run | Difference | Result |
+|---|---|---|
+| 8 | | No verdict. One thread of each replica made USD's checks in the archive: they waited 216 s, every ledger's sealing stopped through FX, throughput fell to about 130,000/s, and the restore was 195 s behind. |
+| 9 | 500 MB of local history | No verdict; about 100,000/s. Snapshots omit archived history, so replacing each disk has the same effect as a small limit. |
+| 10, at `eb04151` | 16 threads, and refusals of stalled ids | No verdict. MinIO was CPU-bound on one GET for each id and partition, 90 checks a second on each replica, so 2.15 million final retries would have taken hours. The archive outage cut throughput to 2,000/s. |
+| 11, at `013093c` | Partitions of the default size; one final retry in 500 | Every promise held on 46.5 million results, except that two HTTP totals got 400 for `position`, a parameter that 1.0.0 lacks. The restore was 9 s behind, and its 45.2 million positions matched. |
+
+Run 11 was easier than the others on purpose, to get a verdict on safety while the cold checks were being fixed.
+
+### Constructed schedules
+
+These ran on local processes, after reading the runbooks and the code for uploads, deletion, snapshots, moves, the migration and
+`restore`. The simulator had passed with each of these defects.
+
+| Schedule | Finding | Fix |
+|---|---|---|
+| Wipe a node that `add-node` created | Its file lists no ledgers, so it was ready with no data until it fetched the layout (4 of 4 starts) | Readiness waits for the sequencers |
+| Restore when the leader's uploads are older than the replicas' | Half of an FX transfer on an added ledger, and a new principal inherited another's ids | The position is bounded by the leader's upload |
+| Change `history_segment_bytes`, then replace each disk | `restore` failed for good, and `status` reported no problems | A changed size is refused |
+| Start with an empty archive store | The same | The last receipt is checked each interval |
+| Retry 300,000 archived transfers while the archive is down | Fresh transfers got `ledger_unavailable` | Gateways refuse the principal's old ids |
+| That fix, with UUIDv4 and UUIDv7 from one principal | One waiting UUIDv4 lies above every UUIDv7, so 80% of all operations were refused | One bound for each domain |
+| 200,000/s on 40 ledgers and 128 MiB heaps | Five of six ledger nodes ran out of memory, with no single large consumer | Smaller buffers for each replica |
+
+These showed nothing: restoring a restored cluster; deleted id objects and a damaged segment in the archive; moves in both directions
+with the source down, followed by a lost disk; a migration with one empty and one lagging replica, killed four times; a 1.0.0 token table
+above the new limit; three full ledgers moved onto one small heap; and 1,000 ledgers on one node.
+
+### Changed tests
+
+Four changed tests had become weaker: two of admission, the scrub's last segments, and the simulator's check of totals on added
+ledgers. They were made strict again. One relaxation remains. The simulator puts back an archived segment that it destroyed if every
+replica's disk was damaged too. Snapshots omit archived segments, so replacing each disk in turn loses it even though the siblings
+had it. The fault model now excludes a lost archive object.
+
 ## Wrong guesses
 
 - Pausing a follower does not make it stale: the kernel buffers the leader's appends, and it stores them when it resumes.
