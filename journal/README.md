@@ -44,6 +44,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [history-layout](history-layout.md) | The format of a replica's history |
 | [history-archive](history-archive.md) | Uploading history, and when to delete it locally |
 | [id-index](id-index.md) | Checking ids that never expire |
+| [id-partitions](id-partitions.md) | Ids whose cost does not grow with age |
 | [checkpoints](checkpoints.md) | Full and incremental account checkpoints |
 | [statements-and-scans](statements-and-scans.md) | Answering queries off the execution path |
 | [replica-recovery](replica-recovery.md) | Recovery by replaying histories |
@@ -84,3 +85,5 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [workload-generator](workload-generator.md) | Keeping a workload's mix constant |
 | [baseline](baseline.md) | The first version's figures |
 | [tigerbeetle-comparison](tigerbeetle-comparison.md) | The comparison with TigerBeetle |
+| [capacity-runs](capacity-runs.md) | Capacity on 24, 96 and 255 cores |
+| [figures-1.0.0](figures-1.0.0.md) | The figures of the first release |
