@@ -246,6 +246,43 @@ A heartbeat from the leaf would tell a paused root from a paused leaf, but needs
 
 At `6460ed3`, the 100,000 seeds from 10000000 had no failure.
 
+## 81,000 seeds with the archive, snapshots and the admission window
+
+No seed gave a wrong answer. The last two rows have every fix below.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `6d6be6f` | 9,000 from 10000000 | 10003057, 10003737, 10003922, 10004316 |
+| `6c913ef` with the first two fixes | 4,000 from 10010000 | 10011192, 10012031 |
+| `02c88e6` | 12,000 from 10020000 | 10027133 |
+| `3671d9b` | 8,000 from 10040000 | 10045103 |
+| `6878998`, before its last rebase | 4,000 from 10050000, 8,000 from 10060000 | None |
+| **`334e0ba`** | **20,000 from 10200000** | **None** |
+| `334e0ba` | 20,000 from 10220000 | 10220958, 10238265 |
+
+The range from 10200000 sequenced 12.0 million operations in 39 simulated hours. Its trace hash is `d3226d22042c5e1e`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 10003057, 10003737 | A rebuild closed a history, which aborted a write between two updates of the segment writer. The next queued write stopped the node. | `45d3934`: no task starts after a close. |
+| 10004316 | To keep archive reads from delaying other outcomes, replicas no longer resolved a repeat whose original was only archived. A gateway that had missed the relay's outcome then had no source for it. | `02c88e6`: a second reply resolves those repeats. |
+| 10003922, 10011192, 10027133 | A frame above half of `gateway_max_unplaced_bytes` could not wait. Each retry filled the initial window once, so an idle cluster admitted about 20 operations a second. | `3329d7c`: the only queued frame may always wait. |
+| 10045103 | The client's stall timeout fell between a resend and its refusal, so it reported `timeout` instead of `ledger_unavailable`. | `334e0ba`: it waits up to 250 ms for that refusal. |
+| 10012031 | The archive lost two confirmed segments for good, and snapshots that omit them then replaced all three disks. No copy was left. | None in the product, whose guarantees exclude that loss. Since `6b534fe` the simulator restores such a segment. |
+
+Two seeds miss a progress deadline, and **remain open**. Both runs keep advancing. A changed setting also shifts the
+random draws, so the last column supports each diagnosis without proving it.
+
+| Seed | Cause | Passes with |
+|---|---|---|
+| 10220958 | With one replica lost, a second one falls behind and copies a snapshot of 436 KB through a window of 224 bytes, at 10 KB/s. It takes no input meanwhile, so gateways refuse its ledger for more than 15 s. | `history_fetch_bytes=1279`; the default is 8 MiB |
+| 10238265 | A grace period of 10 ms is too short for an initial window of two operations to grow, and the window decays between the client's retries. The idle cluster leaves 444 calls unfinished after 60 s. | `gateway_overload_grace_millis=100`; the default is 1,000. Also with a 16 times slower decay of an idle window's means, which was tried on this seed only. |
+
+**Small limits.** The seeds drew small messages and heaps, but a gateway sizes its limits for at least 64 MiB. Since
+`6878998` they are drawn directly, and 72 slow clients were closed in the range from 10200000. A first attempt with
+`gateway_max_queries=8` failed every seed, because the audit's account page alone needs 21 permits. Relays still size their
+byte budgets for at least 16 MiB, and a node's graphs get at least 8 MiB, so small heaps do not lower those.
+
 ## Options not taken
 
 | Option | Why not |
