@@ -147,7 +147,7 @@ Eleven four-core machines ran 40 ledgers, with one eight-core machine for MinIO 
 for 320 s. Each run started on release 1.0.0 and migrated after a power loss everywhere, with kills during the migration. Then came
 kills, pauses, two partitions, each USD disk and two sequencers' disks wiped as soon as `/readyz` allowed, a 24 s archive outage with
 another wipe in it, slow disks, an added ledger and node, two moves, two more power losses, and a restore from the live archive.
-From run 11 on, a machine was also replaced, and its node started just after the load. Segments had 2 MiB, nodes kept 100 MB of history, and id partitions had 524,288 positions.
+From run 11 on, a machine was also replaced, and its node started after the load, or in run 13 for its last 16 s. Segments had 2 MiB, nodes kept 100 MB of history, and id partitions had 524,288 positions.
 
 | Run | Difference | Result |
 |---|---|---|
@@ -156,11 +156,12 @@ From run 11 on, a machine was also replaced, and its node started just after the
 | 10, at `eb04151` | 16 threads, and refusals of stalled ids | No verdict. MinIO was CPU-bound on one GET for each id and partition, 90 checks a second on each replica, so 2.15 million final retries would have taken hours. The archive outage cut throughput to 2,000/s. |
 | 11, at `013093c` | Partitions of the default size; one final retry in 500 | Every promise held on 46.5 million results, except that two HTTP totals got 400 for `position`, a parameter that 1.0.0 lacks. The restore was 9 s behind, and its 45.2 million positions matched. |
 | 12, at `6878998` | Small partitions again, up to 256 of them cached on disk; one final retry in 500 | As run 11, on 47.3 million results, with the same two 400s. The archive outage left about 130,000/s. The restored cluster shared MinIO's machine and was stopped unchecked. |
+| 13, at `3585b33` | Two later fixes; a machine for the restored cluster | As run 12, on 46.1 million results, with four such 400s. The restore was 6 s behind and took 110 s. Its USD replicas then still had 29 million positions to execute after 100 s, and we stopped it unchecked. |
 
 Run 11 was easier than the others on purpose, to get a verdict on safety while the cold checks were being fixed. Three limits remain.
 
-- A log page reads each duplicate's original by itself. In run 12 the page with the 5,413 final retries timed out for about two minutes.
-- After the second power loss everywhere, run 12 stayed near 75,000/s for 40 s and needed about 55 s for the full rate. We did not find the cause.
+- A log page reads each duplicate's original by itself. In run 12 the page with the 5,413 final retries timed out for about two minutes, while the restored cluster also loaded MinIO. Run 13 had no such timeout.
+- After the second power loss everywhere, runs 12 and 13 stayed near 70,000/s for 40 s, and had no steady full rate when the load ended 15 s later. We did not find the cause.
 - No run retried all of its two million unanswered submissions.
 
 ### Constructed schedules
