@@ -17,7 +17,7 @@ final class RestartRule {
     private final boolean isOverridden;
     private final TreeSet<Integer> unconfirmedPeers = new TreeSet<>();
     private boolean isTrusted;
-    private long lastForgottenTerm;
+    private long lastNonVotingTerm;
     private long nextQueryNanos;
 
     RestartRule(RaftState state) {
@@ -26,7 +26,7 @@ final class RestartRule {
         isOverridden = state.log.getLastIndex() > 0
                 && state.runtime.getCluster().settings().getTrustedSequencers().contains(state.getNodeId(state.self));
         isTrusted = isOverridden;
-        lastForgottenTerm = state.getTerm();
+        lastNonVotingTerm = state.getTerm();
         if (!isOverridden) {
             unconfirmedPeers.addAll(state.peers);
         }
@@ -42,13 +42,13 @@ final class RestartRule {
 
     /** Returns whether this node certainly cast no vote in term before it restarted. */
     boolean mayVoteIn(long term) {
-        return isTermConfirmed() && term > lastForgottenTerm;
+        return isTermConfirmed() && term > lastNonVotingTerm;
     }
 
     /** Handles a peer's reply, whose term the caller has already adopted if it was higher. */
     void onTermReply(int peer) {
         if (unconfirmedPeers.remove(peer)) {
-            lastForgottenTerm = state.getTerm();
+            lastNonVotingTerm = state.getTerm();
         }
     }
 

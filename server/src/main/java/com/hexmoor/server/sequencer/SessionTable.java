@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** For each recent gateway session, the placements that its gateway may not have seen. The newest is always kept. */
 final class SessionTable {
-    /** A forgotten session resumes at its first unplaced chunk; a chunk sequenced twice yields only duplicates. */
+    /** An evicted session resumes at its first unplaced chunk; a chunk sequenced twice yields only duplicates. */
     private static final int MAX_SESSION_COUNT = 4096;
 
     /** Bounds the snapshot: a gateway that dies with a full window leaves 512 placements. */

@@ -120,7 +120,7 @@ final class Simulation {
             archiveFaults.healFaults();
             archiveFaults.restoreSegmentsWithoutIntactReplica(supervisor);
         } else {
-            new PromptnessCheck(context, workload).requireFinished(trafficNanos);
+            new DeadlineCheck(context, workload).requireFinished(trafficNanos);
         }
         scheduler.trace(() -> "healing");
     }

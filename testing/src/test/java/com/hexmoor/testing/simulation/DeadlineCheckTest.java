@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The check allows a chain under locks the time of its round trips, and nothing else. */
-class PromptnessCheckTest {
+class DeadlineCheckTest {
     private static final long LATENCY_NANOS = 4 * MILLISECOND;
     private static final int CHAIN_LENGTH = 800;
 
@@ -45,7 +45,7 @@ class PromptnessCheckTest {
                     .setExtraLatencyNanos(host.getConfig().index(), LATENCY_NANOS / 2);
         }
         cluster.submitTransfers(CHAIN_LENGTH);
-        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.PROMISE);
     }
 
     @Test
@@ -54,7 +54,7 @@ class PromptnessCheckTest {
         cluster.submitTransfers(CHAIN_LENGTH);
         cluster.context.getScheduler().runFor(200 * MILLISECOND);
         isolateNodes(cluster, node -> node.role() == Role.GATEWAY, 5100 * MILLISECOND);
-        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.PROMISE);
 
         long modelEndNanos = new LockModel(Map.of("USD", LATENCY_NANOS, "EUR", LATENCY_NANOS))
                 .computeEndNanosByCall(cluster.workload.getCalls())
@@ -69,7 +69,7 @@ class PromptnessCheckTest {
         long startNanos = cluster.context.getScheduler().getNowNanos();
         isolateNodes(cluster, node -> node.role() == Role.GATEWAY, 10 * SECOND);
         cluster.submitTransfers(1);
-        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.PROMISE);
         assertThat(cluster.context.getScheduler().getNowNanos() - startNanos).isLessThan(5100 * MILLISECOND);
     }
 
@@ -77,14 +77,14 @@ class PromptnessCheckTest {
     void stallFailsEvenBeforeTheFixedDeadline() {
         StartedCluster cluster = startCluster("locks");
         isolateEurReplicas(cluster, 2 * SECOND);
-        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.STALL_PROMISE);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.STALL_PROMISE);
     }
 
     @Test
     void defaultRuleKeepsTheFixedDeadline() {
         StartedCluster cluster = startCluster("deferred");
         isolateEurReplicas(cluster, 5 * SECOND);
-        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(PromptnessCheck.PROMISE);
+        assertThatThrownBy(() -> runCheck(cluster)).hasMessageStartingWith(DeadlineCheck.PROMISE);
     }
 
     private static StartedCluster startCluster(String scheduling) {
@@ -112,6 +112,6 @@ class PromptnessCheckTest {
     }
 
     private static void runCheck(StartedCluster cluster) {
-        new PromptnessCheck(cluster.context, cluster.workload).requireFinished(0);
+        new DeadlineCheck(cluster.context, cluster.workload).requireFinished(0);
     }
 }

@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
  * need more than that for its round trips alone. A call behind such a chain gets the time of {@link LockModel}, and no
  * run under locks may stall. See journal/simulation.md for the measurements behind the constants.
  */
-final class PromptnessCheck {
-    static final String PROMISE = "a healthy cluster answers promptly";
+final class DeadlineCheck {
+    static final String PROMISE = "a healthy cluster answers before its deadline";
     static final String STALL_PROMISE = "a healthy cluster keeps deciding its oldest operation";
 
     private static final long TIMEOUT_NANOS = 5 * SECOND;
@@ -43,7 +43,7 @@ final class PromptnessCheck {
     private final ClusterConfig config;
     private final Workload workload;
 
-    PromptnessCheck(SimulationContext context, Workload workload) {
+    DeadlineCheck(SimulationContext context, Workload workload) {
         this.context = context;
         this.workload = workload;
         scheduler = context.getScheduler();
