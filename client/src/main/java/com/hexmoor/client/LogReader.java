@@ -11,13 +11,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the published order with no gap or repeat, several pages ahead, and with no allocation per record. One thread
  * uses it, and never the client's I/O thread.
  */
 public final class LogReader {
-    private static final int MAX_PAGES_IN_FLIGHT = 4;
+    private static final int MAX_PAGES_IN_FLIGHT = 6;
 
     private final HexmoorClient client;
     private final long lastPosition;
@@ -46,7 +47,22 @@ public final class LogReader {
      * @throws HexmoorException if a page cannot be read before the client's timeout
      */
     public boolean readNext() {
-        return cursor.readNext() || (nextPagePosition <= lastPosition && loadPage() && cursor.readNext());
+        if (cursor.readNext()) {
+            return true;
+        }
+        RecordPage page = readPage();
+        if (page != null) {
+            cursor = page.openCursor();
+        }
+        return cursor.readNext();
+    }
+
+    /**
+     * An alternative to {@link #readNext} that returns a whole immutable page, which any thread may decode, or null where
+     * that would return false.
+     */
+    public @Nullable RecordPage readPage() {
+        return nextPagePosition <= lastPosition ? loadPage() : null;
     }
 
     /** Returns the current record, which is valid until the next {@link #readNext}. */
@@ -63,7 +79,7 @@ public final class LogReader {
         return ReplyMapper.createLogEntry(cursor, principals, client.getLedgers(), scratch);
     }
 
-    private boolean loadPage() {
+    private @Nullable RecordPage loadPage() {
         if (pages.isEmpty() || pages.getFirst().firstPosition() != nextPagePosition) {
             // The previous page was short or failed, so the rest of its range is read first.
             long endPosition = pages.isEmpty() ? lastPosition : pages.getFirst().firstPosition() - 1;
@@ -81,8 +97,7 @@ public final class LogReader {
         knownEndPosition = Math.max(knownEndPosition, records.position());
         nextPagePosition += records.page().getRecordCount();
         principals = records.principals();
-        cursor = records.page().openCursor();
-        return records.page().getRecordCount() > 0;
+        return records.page().getRecordCount() > 0 ? records.page() : null;
     }
 
     private PageRequest requestPage(long firstPosition, long endPosition) {

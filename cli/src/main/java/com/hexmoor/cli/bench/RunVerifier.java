@@ -15,7 +15,7 @@ import com.hexmoor.protocol.frame.Request;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Collects what one instance received during a run, and afterwards checks it against the published order. */
 final class RunVerifier {
@@ -97,17 +97,14 @@ final class RunVerifier {
     }
 
     private long replayOrder(HexmoorClient client, Level level, PrintWriter diagnostics) {
-        SerialExecutor executor = new SerialExecutor();
+        SerialExecutor executor = SerialExecutor.createWithoutTimes();
         ReceivedResults.Comparison resultComparison = results.startComparison(mismatches);
         ReceivedBalances.Comparison balanceComparison = balances.startComparison(executor, mismatches);
-        Consumer<LogRecord> onRecord = record -> {
-            compareRecord(resultComparison, record);
-            balanceComparison.compareCurrentPosition();
-        };
-        OrderVerifier order = new OrderVerifier(client, 0, executor, mismatches, onRecord);
-        order.verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        var order = new OrderVerifier(client, 0, executor, mismatches, _ -> balanceComparison.compareCurrentPosition());
+        order.setConcurrentCheck(record -> compareRecord(resultComparison, record));
         // Other instances may have finished later than this one.
-        order.verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
+        LongSupplier endPosition = () -> HexmoorClient.await(client.readPosition());
+        order.verifyThrough(endPosition.getAsLong(), endPosition, diagnostics);
         finishComparison(resultComparison);
         balanceComparison.finishComparison();
         if (level == Level.REPLICAS) {

@@ -3,9 +3,9 @@ package com.hexmoor.cli.verify;
 import static com.hexmoor.cli.verify.Fingerprints.appendValue;
 import static com.hexmoor.cli.verify.Fingerprints.mixBits;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the first operation that named each (ledger, owner, id), in 24 bytes: a key fingerprint, a content
@@ -18,19 +18,28 @@ final class ClaimTable {
     private static final int POSITION_AND_OUTCOME = 2;
     private static final int OUTCOME_BITS = 16;
 
-    record Claim(long content, long position, int outcome) {}
+    /** What the earlier uses of an id make of an operation: a duplicate's outcome, a conflict, or UNDECIDED. */
+    record Resolution(int outcome, long originalPosition) {
+        private static final Resolution FIRST_USE = new Resolution(Outcome.UNDECIDED, 0);
+
+        boolean isFirstUse() {
+            return outcome == Outcome.UNDECIDED;
+        }
+    }
 
     /** Two independent hashes of an owner and an id. */
     record HashedId(long shardHash, long keyHash) {
-        static HashedId hashId(long owner, long idHigh, long idLow) {
+        private static HashedId hashId(long owner, long idHigh, long idLow) {
             return new HashedId(
                     appendValue(mixBits(idLow) + owner, idHigh),
                     appendValue(appendValue(mixBits(owner), idHigh), idLow));
         }
 
         /** An account number is claimed like an id, under an owner that is no principal. */
-        static HashedId hashAccount(long number) {
-            return hashId(-1, 0, number);
+        static HashedId hashOperation(Operation operation, long principal) {
+            return operation.type == Operation.OPEN_ACCOUNT
+                    ? hashId(-1, 0, operation.account)
+                    : hashId(principal, operation.idHigh, operation.idLow);
         }
 
         private long hashKey(int ledger) {
@@ -42,38 +51,41 @@ final class ClaimTable {
     private final RecordTable[] shards =
             Stream.generate(() -> new RecordTable(3)).limit(1 << SHARD_BITS).toArray(RecordTable[]::new);
 
-    /** Returns the existing claim, or else null after adding one whose outcome is COMMITTED. */
-    @Nullable
-    Claim claimId(HashedId id, int ledger, long content, long position) {
+    /** Reads only operation's type and participants. */
+    Resolution findResolution(HashedId id, Operation operation, long content) {
         RecordTable shard = getShard(id);
-        int record = shard.findOrInsertRecord(id.hashKey(ledger));
-        if (shard.getField(record, POSITION_AND_OUTCOME) != 0) {
-            return readClaim(shard, record);
+        Resolution resolution = Resolution.FIRST_USE;
+        for (int index = 0; index < operation.participantCount; index++) {
+            int record = shard.findRecord(id.hashKey(operation.participants[index]));
+            if (record == RecordTable.NOT_FOUND) {
+                continue;
+            }
+            if (shard.getField(record, CONTENT) != content) {
+                return new Resolution(Outcome.getConflict(operation.type == Operation.OPEN_ACCOUNT), 0);
+            }
+            long packed = shard.getField(record, POSITION_AND_OUTCOME);
+            resolution = new Resolution(Outcome.markDuplicate((char) packed), packed >>> OUTCOME_BITS);
         }
-        shard.setField(record, CONTENT, content);
-        shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | Outcome.COMMITTED);
-        return null;
+        return resolution;
     }
 
-    @Nullable
-    Claim findClaim(HashedId id, int ledger) {
-        int record = getShard(id).findRecord(id.hashKey(ledger));
-        return record == RecordTable.NOT_FOUND ? null : readClaim(getShard(id), record);
-    }
-
-    /** Replaces the outcome of the claim that was added at position. */
-    void setOutcome(HashedId id, int ledger, long position, int outcome) {
+    /**
+     * Claims id on each participant where it is free. The outcome in a conflicting operation's claims is never used,
+     * because each repeat of that operation conflicts again.
+     */
+    void addClaims(HashedId id, Operation operation, long content, long position, int outcome) {
         RecordTable shard = getShard(id);
-        shard.setField(shard.findRecord(id.hashKey(ledger)), POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
+        for (int index = 0; index < operation.participantCount; index++) {
+            int record = shard.findOrInsertRecord(id.hashKey(operation.participants[index]));
+            if (shard.getField(record, POSITION_AND_OUTCOME) == 0) {
+                shard.setField(record, CONTENT, content);
+                shard.setField(record, POSITION_AND_OUTCOME, position << OUTCOME_BITS | outcome);
+            }
+        }
     }
 
     void prefetchClaim(HashedId id, int ledger, Prefetcher prefetcher) {
         getShard(id).prefetchRecord(id.hashKey(ledger), 3, prefetcher);
-    }
-
-    private static Claim readClaim(RecordTable shard, int record) {
-        long packed = shard.getField(record, POSITION_AND_OUTCOME);
-        return new Claim(shard.getField(record, CONTENT), packed >>> OUTCOME_BITS, (char) packed);
     }
 
     private RecordTable getShard(HashedId id) {

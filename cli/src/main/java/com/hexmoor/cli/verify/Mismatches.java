@@ -1,5 +1,8 @@
 package com.hexmoor.cli.verify;
 
+import com.hexmoor.cli.verify.ClaimTable.Resolution;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +19,12 @@ public final class Mismatches {
         }
     }
 
+    void addOutcomeMismatch(long position, Resolution published, Resolution expected) {
+        addMismatch("position " + position + ": the published outcome is " + describeOutcome(published)
+                + ", but serial replay gives "
+                + (expected.isFirstUse() ? "a first use of its id" : describeOutcome(expected)));
+    }
+
     public synchronized long getCount() {
         return count;
     }
@@ -30,5 +39,17 @@ public final class Mismatches {
 
     public synchronized List<String> getDescriptions() {
         return List.copyOf(descriptions);
+    }
+
+    private static String describeOutcome(Resolution resolution) {
+        int outcome = resolution.outcome();
+        int leg = Outcome.getLegIndex(outcome);
+        int condition = Outcome.getConditionIndex(outcome);
+        return ResultCode.fromOutcome(outcome)
+                + (leg < 0 ? "" : " on leg " + leg)
+                + (condition < 0 ? "" : " on condition " + condition)
+                + (Outcome.isDuplicate(outcome)
+                        ? " (duplicate of position " + resolution.originalPosition() + ")"
+                        : "");
     }
 }

@@ -1,27 +1,36 @@
 package com.hexmoor.cli.verify;
 
 import com.hexmoor.cli.io.Progress;
+import com.hexmoor.cli.verify.ClaimTable.Resolution;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.frame.RecordPage;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that the published order has no gaps, that its time never decreases, and that it equals a serial replay. */
+/**
+ * Checks that the published order has no gaps, that its time never decreases, and that it equals a serial replay. The
+ * replay executes the operations that are published as first uses of their ids, and {@link IdVerifier} checks that exactly
+ * those are first uses. The earliest wrong outcome fails one of the two, because both have correct input until then.
+ */
 public final class OrderVerifier {
     private static final int PREFETCH_GROUP_SIZE = 32;
 
     private final HexmoorClient client;
+    private final long startPosition;
     private final @Nullable SerialExecutor executor;
     private final Mismatches mismatches;
     private final Consumer<LogRecord> onRecord;
     private final LogRecord[] group = new LogRecord[PREFETCH_GROUP_SIZE];
-    private @Nullable IdWindow idWindow;
+    private @Nullable Consumer<LogRecord> concurrentCheck;
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
+    private long trustedConflictCount;
 
     /**
      * Starts after afterPosition, which must be executor's last position; a null executor skips the replay. onRecord
@@ -34,6 +43,7 @@ public final class OrderVerifier {
             Mismatches mismatches,
             Consumer<LogRecord> onRecord) {
         this.client = client;
+        this.startPosition = afterPosition;
         this.lastPosition = afterPosition;
         this.executor = executor;
         this.mismatches = mismatches;
@@ -41,22 +51,62 @@ public final class OrderVerifier {
         Arrays.setAll(group, _ -> new LogRecord());
     }
 
-    /** Continues through position. A gap throws IllegalStateException, because nothing after it can be checked. */
+    /** Also passes each record to check, in order, on another thread. It must not use the executor. */
+    public void setConcurrentCheck(Consumer<LogRecord> check) {
+        concurrentCheck = check;
+    }
+
+    /** Call once. A gap throws IllegalStateException, because nothing after it can be checked. */
     public void verifyThrough(long position, PrintWriter diagnostics) {
-        Progress progress = new Progress(diagnostics, "operations checked", position - lastPosition);
-        LogReader log = client.openLogReader(lastPosition + 1, position);
-        for (int count = readGroup(log); count > 0; count = readGroup(log)) {
-            if (executor != null) {
-                executor.prefetch(group, count);
-            }
-            for (int index = 0; index < count; index++) {
-                checkSequence(group[index]);
-                if (executor != null && (idWindow == null || !idWindow.handleRecord(group[index]))) {
-                    replayRecord(executor, group[index]);
+        verifyThrough(position, () -> position, diagnostics);
+    }
+
+    /** Also continues through the position that laterPosition returns when the replay has reached position. */
+    public void verifyThrough(long position, LongSupplier laterPosition, PrintWriter diagnostics) {
+        if (lastPosition != startPosition) {
+            throw new IllegalStateException("the verification has ended at lastPosition=" + lastPosition);
+        }
+        var originals = new OriginalVerifier(client, mismatches);
+        try (var ids = new IdVerifier(startPosition, IdVerifier.Limits.DEFAULTS, mismatches);
+                var idPipeline = new RecordPipeline(record -> {
+                    if (record.originalPosition > 0 && record.originalPosition <= startPosition) {
+                        originals.addDuplicate(record);
+                    } else {
+                        ids.addRecord(record);
+                    }
+                });
+                var checkPipeline = concurrentCheck == null ? null : new RecordPipeline(concurrentCheck)) {
+            Consumer<RecordPage> onPage = page -> {
+                if (executor != null) {
+                    idPipeline.addPage(page);
                 }
-                onRecord.accept(group[index]);
+                if (checkPipeline != null) {
+                    checkPipeline.addPage(page);
+                }
+                replayPage(page);
+            };
+            readPages(position, onPage, diagnostics);
+            readPages(laterPosition.getAsLong(), onPage, diagnostics);
+            if (checkPipeline != null) {
+                checkPipeline.awaitAllPages();
             }
-            progress.addCount(count);
+            idPipeline.awaitAllPages();
+            originals.checkRepeats();
+            ids.verifyIds(diagnostics);
+            trustedConflictCount = ids.getTrustedConflictCount();
+        }
+    }
+
+    long getTrustedConflictCount() {
+        return trustedConflictCount;
+    }
+
+    private void readPages(long position, Consumer<RecordPage> onPage, PrintWriter diagnostics) {
+        var progress = new Progress(diagnostics, "operations checked", position - lastPosition);
+        LogReader log = client.openLogReader(lastPosition + 1, position);
+        for (RecordPage page = log.readPage(); page != null; page = log.readPage()) {
+            onPage.accept(page);
+            progress.addCount(page.getRecordCount());
         }
         if (lastPosition < position) {
             throw new IllegalStateException("the published order ends at position " + lastPosition
@@ -64,14 +114,26 @@ public final class OrderVerifier {
         }
     }
 
-    void setIdWindow(IdWindow window) {
-        idWindow = window;
+    private void replayPage(RecordPage page) {
+        RecordPage.Cursor cursor = page.openCursor();
+        for (int count = readGroup(cursor); count > 0; count = readGroup(cursor)) {
+            if (executor != null) {
+                executor.prefetchAccounts(group, count);
+            }
+            for (int index = 0; index < count; index++) {
+                checkSequence(group[index]);
+                if (executor != null) {
+                    replayRecord(executor, group[index]);
+                }
+                onRecord.accept(group[index]);
+            }
+        }
     }
 
-    private int readGroup(LogReader log) {
+    private int readGroup(RecordPage.Cursor cursor) {
         int count = 0;
-        while (count < group.length && log.readNext()) {
-            group[count++].copyFrom(log.getRecord());
+        while (count < group.length && cursor.readNext()) {
+            group[count++].copyFrom(cursor);
         }
         return count;
     }
@@ -90,20 +152,19 @@ public final class OrderVerifier {
     }
 
     private void replayRecord(SerialExecutor serial, LogRecord record) {
-        int expected = serial.execute(record.operation, record.principal, record.position, record.timeMillis);
-        if (expected != record.outcome || serial.getOriginalPosition() != record.originalPosition) {
-            mismatches.addMismatch("position " + record.position + ": the published outcome is "
-                    + describeOutcome(record.outcome, record.originalPosition) + ", but serial replay gives "
-                    + describeOutcome(expected, serial.getOriginalPosition()));
+        Operation operation = record.operation;
+        boolean hasId = operation.type == Operation.TRANSFER || operation.type == Operation.UPDATE_ACCOUNT;
+        if (hasId && (Outcome.isDuplicate(record.outcome) || record.outcome == Outcome.ID_CONFLICT)) {
+            serial.skipOperation(record.position, record.timeMillis);
+            return;
         }
-    }
-
-    private static String describeOutcome(int outcome, long originalPosition) {
-        int leg = Outcome.getLegIndex(outcome);
-        int condition = Outcome.getConditionIndex(outcome);
-        return ResultCode.fromOutcome(outcome)
-                + (leg < 0 ? "" : " on leg " + leg)
-                + (condition < 0 ? "" : " on condition " + condition)
-                + (Outcome.isDuplicate(outcome) ? " (duplicate of position " + originalPosition + ")" : "");
+        int expected = serial.executeFirstUse(operation, record.position, record.timeMillis);
+        if (expected != record.outcome
+                && !(expected == Outcome.ACCOUNT_EXISTS && Outcome.isDuplicate(record.outcome))) {
+            mismatches.addOutcomeMismatch(
+                    record.position,
+                    new Resolution(record.outcome, record.originalPosition),
+                    new Resolution(expected, 0));
+        }
     }
 }

@@ -1,7 +1,7 @@
 package com.hexmoor.cli.verify;
 
-import com.hexmoor.cli.verify.ClaimTable.Claim;
 import com.hexmoor.cli.verify.ClaimTable.HashedId;
+import com.hexmoor.cli.verify.ClaimTable.Resolution;
 import com.hexmoor.cli.verify.SerialLedger.Account;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The reference semantics: applies operations one at a time. It shares no execution code with the engine, so that a
@@ -23,21 +22,33 @@ public final class SerialExecutor {
     private final List<SerialLedger> ledgers = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private final NavigableMap<Long, Long> timeByFirstPosition = new TreeMap<>();
-    private ClaimTable claims = new ClaimTable();
-    private @Nullable ClaimTable olderClaims;
+    private final ClaimTable claims = new ClaimTable();
+    private boolean keepsTimes = true;
     private long lastPosition;
     private long lastTimeMillis = Long.MIN_VALUE;
     private long originalPosition;
 
+    /** Returns an executor without {@link #getTimeMillis}, whose memory would grow with the log. */
+    public static SerialExecutor createWithoutTimes() {
+        var executor = new SerialExecutor();
+        executor.keepsTimes = false;
+        return executor;
+    }
+
     /** Applies operation and returns its {@link Outcome}. Positions must increase from call to call. */
     public int execute(Operation operation, long principal, long position, long timeMillis) {
+        if (operation.type == Operation.CREATE_LEDGER) {
+            return executeFirstUse(operation, position, timeMillis);
+        }
         advanceTo(position, timeMillis);
         operation.collectParticipants();
-        return switch (operation.type) {
-            case CREATE_LEDGER -> Outcome.COMMITTED;
-            case OPEN_ACCOUNT -> openAccount(operation);
-            case TRANSFER, UPDATE_ACCOUNT -> executeWithId(operation, principal);
-        };
+        HashedId id = HashedId.hashOperation(operation, principal);
+        long content = Fingerprints.hashContent(operation);
+        Resolution resolution = claims.findResolution(id, operation, content);
+        originalPosition = resolution.originalPosition();
+        int outcome = resolution.isFirstUse() ? applyOperation(operation) : resolution.outcome();
+        claims.addClaims(id, operation, content, position, outcome);
+        return outcome;
     }
 
     /** Returns the position of the operation that the last one repeated, or NO_POSITION. */
@@ -65,9 +76,27 @@ public final class SerialExecutor {
     /** Loads the memory that the first count operations will need, which makes them faster and changes no result. */
     public void prefetch(LogRecord[] records, int count) {
         for (int index = 0; index < count; index++) {
-            prefetchOperation(records[index].operation, records[index].principal);
+            Operation operation = records[index].operation;
+            HashedId id = HashedId.hashOperation(operation, records[index].principal);
+            for (int participant = 0; participant < operation.participantCount; participant++) {
+                claims.prefetchClaim(id, operation.participants[participant], prefetcher);
+            }
+        }
+        prefetchAccounts(records, count);
+    }
+
+    /** Like {@link #prefetch}, for {@link #executeFirstUse}. */
+    void prefetchAccounts(LogRecord[] records, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetchOperation(records[index].operation);
         }
         prefetcher.loadAll();
+    }
+
+    /** Like {@link #execute} for an operation whose id the caller checks. It does not store the id. */
+    int executeFirstUse(Operation operation, long position, long timeMillis) {
+        advanceTo(position, timeMillis);
+        return applyOperation(operation);
     }
 
     /** Advances to position without an effect. */
@@ -75,45 +104,10 @@ public final class SerialExecutor {
         advanceTo(position, timeMillis);
     }
 
-    /** Drops the times, and the claims that precede the previous call. */
-    void evictOlderClaims() {
-        olderClaims = claims;
-        claims = new ClaimTable();
-        timeByFirstPosition.headMap(timeByFirstPosition.lastKey()).clear();
-    }
-
-    /** Returns the outcome that the existing claims give an operation with an id, or UNDECIDED. It claims nothing. */
-    int findRepeatOutcome(Operation operation, long principal) {
-        operation.collectParticipants();
-        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
-        int outcome = Outcome.UNDECIDED;
-        for (int index = 0; index < operation.participantCount; index++) {
-            Claim claim = findClaim(id, operation.participants[index]);
-            if (claim != null && claim.content() != Fingerprints.hashContent(operation)) {
-                return Outcome.ID_CONFLICT;
-            }
-            outcome = claim == null ? outcome : Outcome.markDuplicate(claim.outcome());
-        }
-        return outcome;
-    }
-
-    private @Nullable Claim findClaim(HashedId id, int ledger) {
-        Claim claim = claims.findClaim(id, ledger);
-        return claim != null || olderClaims == null ? claim : olderClaims.findClaim(id, ledger);
-    }
-
-    private void prefetchOperation(Operation operation, long principal) {
+    private void prefetchOperation(Operation operation) {
         if (operation.type != Operation.TRANSFER) {
             getLedger(operation.ledger).prefetchAccount(operation.account, prefetcher);
-            claims.prefetchClaim(HashedId.hashAccount(operation.account), operation.ledger, prefetcher);
             return;
-        }
-        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
-        for (int index = 0; index < operation.participantCount; index++) {
-            claims.prefetchClaim(id, operation.participants[index], prefetcher);
-            if (olderClaims != null) {
-                olderClaims.prefetchClaim(id, operation.participants[index], prefetcher);
-            }
         }
         for (int leg = 0; leg < operation.legCount; leg++) {
             getLedger(operation.legLedgers[leg]).prefetchAccount(operation.legAccounts[leg], prefetcher);
@@ -124,7 +118,7 @@ public final class SerialExecutor {
         if (position <= lastPosition) {
             throw new IllegalArgumentException("position=" + position + " is not after lastPosition=" + lastPosition);
         }
-        if (timeMillis != lastTimeMillis) {
+        if (keepsTimes && timeMillis != lastTimeMillis) {
             timeByFirstPosition.put(position, timeMillis);
         }
         lastPosition = position;
@@ -132,60 +126,21 @@ public final class SerialExecutor {
         originalPosition = NO_POSITION;
     }
 
+    private int applyOperation(Operation operation) {
+        return switch (operation.type) {
+            case CREATE_LEDGER -> Outcome.COMMITTED;
+            case OPEN_ACCOUNT -> openAccount(operation);
+            case TRANSFER -> executeTransfer(operation);
+            case UPDATE_ACCOUNT -> updateAccount(operation);
+        };
+    }
+
     private int openAccount(Operation open) {
-        long content = Fingerprints.hashContent(open);
-        HashedId id = HashedId.hashAccount(open.account);
         if (getLedger(open.ledger).findAccount(open.account) != null) {
-            Claim claim = findClaim(id, open.ledger);
-            return claim != null && claim.content() == content ? repeatOutcome(claim) : Outcome.ACCOUNT_EXISTS;
+            return Outcome.ACCOUNT_EXISTS;
         }
-        claims.claimId(id, open.ledger, content, lastPosition);
         getLedger(open.ledger).openAccount(open.account, open.openingBalance, open.overdraftLimit, open.state);
         return Outcome.COMMITTED;
-    }
-
-    private int executeWithId(Operation operation, long principal) {
-        HashedId id = HashedId.hashId(principal, operation.idHigh, operation.idLow);
-        int outcome = claimId(id, operation);
-        if (outcome != Outcome.UNDECIDED) {
-            return outcome;
-        }
-        outcome = operation.type == Operation.TRANSFER ? executeTransfer(operation) : updateAccount(operation);
-        if (outcome != Outcome.COMMITTED) {
-            for (int index = 0; index < operation.participantCount; index++) {
-                claims.setOutcome(id, operation.participants[index], lastPosition, outcome);
-            }
-        }
-        return outcome;
-    }
-
-    /**
-     * Claims id on each participating ledger where it is free, and returns UNDECIDED if it was free on all. The outcome
-     * in a conflicting operation's claims is never read, because each repeat of that operation conflicts again.
-     */
-    private int claimId(HashedId id, Operation operation) {
-        long content = Fingerprints.hashContent(operation);
-        Claim original = null;
-        boolean hasConflict = false;
-        for (int index = 0; index < operation.participantCount; index++) {
-            Claim claim = olderClaims == null ? null : olderClaims.findClaim(id, operation.participants[index]);
-            if (claim == null) {
-                claim = claims.claimId(id, operation.participants[index], content, lastPosition);
-            }
-            if (claim != null) {
-                original = claim;
-                hasConflict |= claim.content() != content;
-            }
-        }
-        if (hasConflict) {
-            return Outcome.ID_CONFLICT;
-        }
-        return original == null ? Outcome.UNDECIDED : repeatOutcome(original);
-    }
-
-    private int repeatOutcome(Claim original) {
-        originalPosition = original.position();
-        return Outcome.markDuplicate(original.outcome());
     }
 
     private int executeTransfer(Operation transfer) {

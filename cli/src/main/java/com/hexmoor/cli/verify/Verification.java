@@ -29,47 +29,33 @@ public record Verification(
         Mismatches mismatches) {
     /** Verifies the cluster at its current position. It may be under load meanwhile. */
     public static Verification verifyCluster(HexmoorClient client, PrintWriter diagnostics) {
-        SerialExecutor executor = new SerialExecutor();
+        SerialExecutor executor = SerialExecutor.createWithoutTimes();
         Mismatches mismatches = new Mismatches();
         new OrderVerifier(client, 0, executor, mismatches, _ -> {})
                 .verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
         return verifyReplicas(client, 0, executor, List.of(), mismatches, diagnostics);
     }
 
-    /**
-     * Like {@link #verifyCluster}, from the last checkpoint of all ledgers at or before fromPosition, and with only the ids
-     * of the last windowPositions to 2 * windowPositions in memory.
-     */
+    /** Like {@link #verifyCluster}, from the last checkpoint of all ledgers at or before fromPosition. */
     static Verification verifyFrom(
-            HexmoorClient client,
-            CheckpointSource checkpoints,
-            long fromPosition,
-            long windowPositions,
-            PrintWriter diagnostics) {
+            HexmoorClient client, CheckpointSource checkpoints, long fromPosition, PrintWriter diagnostics) {
         long position = HexmoorClient.await(client.readPosition());
         if (fromPosition > position) {
             throw new IllegalArgumentException("--from " + fromPosition + " is after the last position, " + position);
         }
-        SerialExecutor executor = new SerialExecutor();
+        SerialExecutor executor = SerialExecutor.createWithoutTimes();
         long startPosition = loadCheckpoints(client, checkpoints, fromPosition, executor);
         Mismatches mismatches = new Mismatches();
-        var window = new IdWindow(client, executor, mismatches, windowPositions);
         var order = new OrderVerifier(client, startPosition, executor, mismatches, _ -> {});
-        order.setIdWindow(window);
         order.verifyThrough(position, diagnostics);
-        window.checkRepeats();
         List<String> assumptions = new ArrayList<>();
         if (startPosition > 0) {
             assumptions.add("the archived accounts at position " + startPosition
                     + ", and that no later first use of an id repeats one from before it");
         }
-        if (position - startPosition > 2 * windowPositions) {
-            assumptions.add(
-                    "that no first use of an id repeats one from over " + windowPositions + " positions earlier");
-        }
-        if (window.getTrustedConflictCount() > 0) {
-            assumptions.add(window.getTrustedConflictCount()
-                    + " id_conflict results whose earlier use of the id was not in memory");
+        if (order.getTrustedConflictCount() > 0) {
+            assumptions.add(order.getTrustedConflictCount()
+                    + " id_conflict results whose id has no earlier use after the checkpoint");
         }
         return verifyReplicas(client, startPosition, executor, assumptions, mismatches, diagnostics);
     }

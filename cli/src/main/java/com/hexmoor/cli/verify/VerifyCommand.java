@@ -11,13 +11,10 @@ import picocli.CommandLine.Option;
         name = "verify",
         description = "Replay the published order one at a time, and compare every outcome, balance and total.")
 public final class VerifyCommand extends ClientCommand {
-    /** About 1 GB of ids with the clearing workload. */
-    private static final long ID_WINDOW_POSITIONS = 1 << 23;
-
     @Option(
             names = "--from",
             paramLabel = "POSITION",
-            description = "Start at the archive's last common checkpoint at or before it, and use bounded memory.")
+            description = "Start at the archive's last common checkpoint at or before it.")
     @Nullable
     Long fromPosition;
 
@@ -34,11 +31,8 @@ public final class VerifyCommand extends ClientCommand {
         Verification verification = fromPosition == null
                 ? Verification.verifyCluster(client, getDiagnostics())
                 : Verification.verifyFrom(
-                        client,
-                        ArchivedCheckpoints.open(directory.getPath()),
-                        fromPosition,
-                        ID_WINDOW_POSITIONS,
-                        getDiagnostics());
+                        client, ArchivedCheckpoints.open(directory.getPath()), fromPosition, getDiagnostics());
+
         verification.printReport(getTextOutput());
         verification.mismatches().requireNone();
         if (requiresAllReplicas) {

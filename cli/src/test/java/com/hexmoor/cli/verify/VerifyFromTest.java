@@ -42,7 +42,7 @@ class VerifyFromTest implements CheckpointSource {
 
     @Test
     void replaysOnlyWhatFollowsTheCheckpoint() {
-        assertThat(verifyFrom(4, 100))
+        assertThat(verifyFrom(4))
                 .startsWith("TRUSTED: the archived accounts at position 3")
                 .contains("verified: 1 operations, and 2 accounts");
         assertThat(lowestReadPosition).isEqualTo(4);
@@ -50,20 +50,18 @@ class VerifyFromTest implements CheckpointSource {
 
     @Test
     void startsEmptyBeforeTheFirstCheckpoint() {
-        assertThat(verifyFrom(2, 100)).startsWith("verified: 4 operations");
+        assertThat(verifyFrom(2)).startsWith("verified: 4 operations");
     }
 
     @Test
     void refusesAFuturePosition() {
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> verifyFrom(5, 100))
-                .withMessageContaining("last position");
+        assertThatIllegalArgumentException().isThrownBy(() -> verifyFrom(5)).withMessageContaining("last position");
     }
 
     @Test
     void wrongCheckpointIsFound() {
         checkpointedPayment = 11;
-        assertThat(verifyFrom(4, 100)).contains("has account 2 balance=30, but serial replay gives 31");
+        assertThat(verifyFrom(4)).contains("has account 2 balance=30, but serial replay gives 31");
     }
 
     @Test
@@ -71,37 +69,36 @@ class VerifyFromTest implements CheckpointSource {
         log.add(new Entry(createPayment(1, 10), DUPLICATE, 3));
         log.add(new Entry(log.getFirst().operation, DUPLICATE, 1));
         log.add(new Entry(new AccountOpening("USD", 1, 5, 0), Outcome.ACCOUNT_EXISTS, 0));
-        assertThat(verifyFrom(4, 100)).contains("verified: 4 operations");
+        assertThat(verifyFrom(4)).contains("verified: 4 operations");
 
         log.add(new Entry(createPayment(7, 10), DUPLICATE, 3));
         log.add(new Entry(createPayment(1, 10), Outcome.markDuplicate(Outcome.EXPIRED), 3));
         log.add(new Entry(log.getFirst().operation, Outcome.COMMITTED, 0));
-        assertThat(verifyFrom(4, 100))
-                .contains("MISMATCH: position 8", "MISMATCH: position 9", "MISMATCH: position 10");
+        assertThat(verifyFrom(4)).contains("MISMATCH: position 8", "MISMATCH: position 9", "MISMATCH: position 10");
     }
 
     @Test
     void conflictsAreTrustedOnlyWithoutAKnownUseOfTheId() {
         log.add(new Entry(createPayment(1, 11), Outcome.ID_CONFLICT, 0));
         log.add(new Entry(createPayment(2, 21), Outcome.ID_CONFLICT, 0));
-        assertThat(verifyFrom(4, 100)).contains("TRUSTED: 1 id_conflict", "verified");
+        assertThat(verifyFrom(4)).contains("TRUSTED: 1 id_conflict", "verified");
 
         log.add(new Entry(createPayment(2, 20), Outcome.ID_CONFLICT, 0));
-        assertThat(verifyFrom(4, 100)).contains("MISMATCH: position 7");
+        assertThat(verifyFrom(4)).contains("MISMATCH: position 7");
     }
 
     @Test
-    void idsLeaveTheWindowWithoutFalseMismatches() {
+    void replayFromTheStartTrustsNothing() {
         for (int count = 0; count < 8; count++) {
             log.add(new Entry(createPayment(2, 20), DUPLICATE, 4));
         }
-        assertThat(verifyFrom(0, 2)).contains("from over 2 positions earlier", "verified: 12 operations");
+        assertThat(verifyFrom(0)).startsWith("verified: 12 operations");
     }
 
     @Test
-    void secondPaymentWithinTheWindowIsFound() {
+    void secondPaymentWithOneIdIsFound() {
         log.add(new Entry(createPayment(2, 20), Outcome.COMMITTED, 0));
-        assertThat(verifyFrom(0, 2)).contains("MISMATCH: position 5", "duplicate of position 4");
+        assertThat(verifyFrom(0)).contains("MISMATCH: position 5", "duplicate of position 4");
     }
 
     @Override
@@ -121,10 +118,10 @@ class VerifyFromTest implements CheckpointSource {
         return Transfer.of(TransferId.of(id), "USD", 1, 2, amount);
     }
 
-    private String verifyFrom(long position, long windowPositions) {
+    private String verifyFrom(long position) {
         var report = new StringWriter();
         try (HexmoorClient client = ScriptedGateway.connectClient(this::answerRequest)) {
-            Verification.verifyFrom(client, this, position, windowPositions, new PrintWriter(Writer.nullWriter()))
+            Verification.verifyFrom(client, this, position, new PrintWriter(Writer.nullWriter()))
                     .printReport(new PrintWriter(report));
         }
         return report.toString();

@@ -8,12 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * Bounds the memory of a replay by keeping only its recent ids, and checks the records that depend on older ones. A
- * duplicate is compared with the original that it names in the published order. A conflict names none, so it is trusted
- * unless the recent ids confirm or contradict it.
- */
-final class IdWindow {
+/** Compares duplicates with the originals that they name before the start of a replay, by reading the published order. */
+final class OriginalVerifier {
     private static final int MAX_UNCHECKED_REPEATS = 100_000;
     /** Reading this many positions costs less than another request. */
     private static final int MAX_SKIPPED_POSITIONS = 2000;
@@ -21,48 +17,20 @@ final class IdWindow {
     private record Repeat(long position, long originalPosition, long identity, int outcome) {}
 
     private final HexmoorClient client;
-    private final SerialExecutor executor;
     private final Mismatches mismatches;
-    private final long windowPositions;
     private final List<Repeat> uncheckedRepeats = new ArrayList<>();
-    /** The executor knows the first uses after this position. */
-    private long evictedPosition;
 
-    private long rotationPosition;
-    private long trustedConflictCount;
-
-    /** The executor keeps the ids of between windowPositions and twice as many positions. */
-    IdWindow(HexmoorClient client, SerialExecutor executor, Mismatches mismatches, long windowPositions) {
+    OriginalVerifier(HexmoorClient client, Mismatches mismatches) {
         this.client = client;
-        this.executor = executor;
         this.mismatches = mismatches;
-        this.windowPositions = windowPositions;
-        evictedPosition = executor.getLastPosition();
-        rotationPosition = evictedPosition;
     }
 
-    /** Sees every record before its replay, and returns true if it has handled the record instead of the executor. */
-    boolean handleRecord(LogRecord record) {
-        if (record.position - rotationPosition > windowPositions) {
-            executor.evictOlderClaims();
-            evictedPosition = rotationPosition;
-            rotationPosition = record.position - 1;
+    void addDuplicate(LogRecord record) {
+        uncheckedRepeats.add(
+                new Repeat(record.position, record.originalPosition, hashIdentity(record), record.outcome));
+        if (uncheckedRepeats.size() == MAX_UNCHECKED_REPEATS) {
+            checkRepeats();
         }
-        if (record.outcome == Outcome.ID_CONFLICT) {
-            checkConflict(record);
-        } else if (Outcome.isDuplicate(record.outcome)
-                && record.originalPosition > 0
-                && record.originalPosition <= evictedPosition) {
-            uncheckedRepeats.add(
-                    new Repeat(record.position, record.originalPosition, hashIdentity(record), record.outcome));
-            if (uncheckedRepeats.size() == MAX_UNCHECKED_REPEATS) {
-                checkRepeats();
-            }
-        } else {
-            return false;
-        }
-        executor.skipOperation(record.position, record.timeMillis);
-        return true;
     }
 
     /** Compares the duplicates so far with their originals. */
@@ -80,25 +48,10 @@ final class IdWindow {
         uncheckedRepeats.clear();
     }
 
-    long getTrustedConflictCount() {
-        return trustedConflictCount;
-    }
-
     /** Any admin may repeat an opening. */
     private static long hashIdentity(LogRecord record) {
         long owner = record.operation.type == OperationKind.OPEN_ACCOUNT ? -1 : record.principal;
         return Fingerprints.appendValue(Fingerprints.hashContent(record.operation), owner);
-    }
-
-    /** It claims nothing, because the ledgers on which its id was still free are unknown. */
-    private void checkConflict(LogRecord record) {
-        int expected = executor.findRepeatOutcome(record.operation, record.principal);
-        if (expected == Outcome.UNDECIDED) {
-            trustedConflictCount++;
-        } else if (expected != Outcome.ID_CONFLICT) {
-            mismatches.addMismatch("position " + record.position
-                    + ": the published outcome is id_conflict, but it repeats an earlier operation");
-        }
     }
 
     private void compareOriginals(List<Repeat> repeats) {
