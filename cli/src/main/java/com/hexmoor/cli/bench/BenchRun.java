@@ -28,8 +28,6 @@ final class BenchRun {
     private static final double RATE_PER_THREAD = 500_000;
     private static final int CLOSED_LOOP_THREADS = 4;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
-    /** The metrics are read this long before the warm-up ends, so that reading them is not measured. */
-    private static final long METRICS_LEAD_NANOS = 2_000_000_000L;
     /** How long the replaying instance waits for the last transfers of the others. */
     private static final Duration INSTANCE_SKEW = Duration.ofSeconds(2);
 
@@ -108,24 +106,15 @@ final class BenchRun {
         List<LoadDriver> drivers = IntStream.range(0, traffic.size())
                 .mapToObj(thread -> createDriver(thread, connections.get(thread), timeout, verifier))
                 .toList();
-        // The first request loads the nodes' HTTP code, which must not delay the load.
-        MetricSnapshot initialMetrics = metrics.get();
+        var profiler = new RunProfiler(metrics);
         // A collection of the setup's garbage would otherwise pause the load.
         System.gc();
         long startEpochMillis = chooseStartEpochMillis();
         long startNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(startEpochMillis - System.currentTimeMillis());
-        long profileStartNanos = startNanos + Math.max(0, schedule.warmUpNanos() - METRICS_LEAD_NANOS);
-        CompletableFuture<MetricSnapshot> startMetrics = profileStartNanos == startNanos
-                ? CompletableFuture.completedFuture(initialMetrics)
-                : CompletableFuture.supplyAsync(
-                        metrics,
-                        CompletableFuture.delayedExecutor(profileStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        profiler.scheduleStart(startNanos, schedule.warmUpNanos());
         runDrivers(drivers, startNanos);
-        double profileSeconds = (System.nanoTime() - profileStartNanos) / 1e9;
-        MetricSnapshot earlierMetrics = startMetrics.join();
-        ClusterProfile profile =
-                ClusterProfile.computeFrom(metrics.get().subtractEarlier(earlierMetrics), profileSeconds);
+        ClusterProfile profile = profiler.finishProfile();
         Measurements measurements = new Measurements(schedule);
         drivers.forEach(driver -> measurements.addAll(driver.getMeasurements()));
         long highestPosition = connections.stream()

@@ -18,7 +18,7 @@ import java.util.stream.Gatherers;
 
 /** The metrics of the nodes that answered, by node id. */
 record MetricSnapshot(Map<String, NodeMetrics> nodes) {
-    private static final int MAX_CONCURRENT_REQUESTS = 16;
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
     private static final Pattern SAMPLE = Pattern.compile("hexmoor_(\\w+)(.*) ([-0-9.E]+)");
     private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
 

@@ -13,8 +13,9 @@ import com.hexmoor.server.config.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,46 +45,62 @@ final class ZoneLayout {
         int maxCoreCount = remaining.getFirst().coreCount();
         for (List<Role> roles : selectBaseLayout(hosts.size())) {
             HostsFile.Entry host = remaining.removeFirst();
-            roles.stream().filter(layout::canAdd).forEach(role -> layout.addNode(host, role));
+            roles.stream().filter(layout::canAdd).forEach(role -> layout.assignRole(host, role));
         }
         // Gateways get equal loads, so a small host would be their bottleneck, but it suits a quiet ledger.
-        while (!remaining.isEmpty() && 4 * remaining.getLast().coreCount() <= maxCoreCount && layout.canAdd(LEDGER)) {
-            layout.addNode(remaining.removeLast(), LEDGER);
-        }
-        remaining.forEach(host -> layout.addNode(host, layout.selectRole(host)));
-        return layout.splitLargeNodes(ledgers);
+        Map<Boolean, List<HostsFile.Entry>> bySize =
+                remaining.stream().collect(Collectors.partitioningBy(host -> 4 * host.coreCount() > maxCoreCount));
+        layout.assignRemainingHosts(
+                bySize.getOrDefault(true, List.of()), new ArrayList<>(bySize.getOrDefault(false, List.of())));
+        layout.splitStandbyNodes();
+        layout.splitLedgerNodes(ledgers);
+        return layout.nodes;
     }
 
-    /** Gives a large host several processes, because part of each replica's work stays on its node's one thread. */
-    private List<HostsFile.Entry> splitLargeNodes(List<String> ledgers) {
-        Iterator<List<Integer>> groups = LedgerPlacement.place(
-                        LedgerPlacement.listLedgers(ledgerCount),
-                        findNodes(LEDGER).map(HostsFile.Entry::coreCount).toList())
-                .iterator();
-        List<HostsFile.Entry> unsplit = List.copyOf(nodes);
-        nodes.removeIf(node -> node.role() == LEDGER);
-        for (HostsFile.Entry node : unsplit) {
-            int processCount = Math.max(1, (node.coreCount() + 1) / CORES_PER_PROCESS);
-            if (node.role() == LEDGER) {
-                List<Integer> group = groups.next();
-                for (List<Integer> part :
-                        LedgerPlacement.place(group, Collections.nCopies(Math.min(processCount, group.size()), 1))) {
-                    nodes.add(new HostsFile.Entry(
-                            node.host(),
-                            LEDGER,
-                            zone,
-                            node.coreCount(),
-                            part.stream().map(ledgers::get).toList(),
-                            null));
-                }
-            } else if (node.role() == STANDBY
-                    && processCount > 1
-                    && !node.host().equals(unsplit.getFirst().host())
-                    && canAdd(STANDBY)) {
-                addNode(node, STANDBY);
+    /** Both lists have the largest host first. */
+    private void assignRemainingHosts(List<HostsFile.Entry> largeHosts, List<HostsFile.Entry> smallHosts) {
+        int maxNodeCount = ledgerCount - Math.min(largeHosts.size(), MAX_HOSTS_WITH_OWN_RELAY - 1);
+        while (!smallHosts.isEmpty() && countNodes(LEDGER) < maxNodeCount) {
+            assignRole(smallHosts.removeLast(), LEDGER);
+        }
+        for (int index = 0; index < largeHosts.size(); index++) {
+            Role role = selectRole(largeHosts.get(index));
+            // A large ledger host brings a relay of its own, so only the last hosts become dedicated relays.
+            boolean needsRelay = largeHosts.size() - index <= getMaxCount(RELAY) - countNodes(RELAY);
+            assignRole(largeHosts.get(index), role != LEDGER && needsRelay ? RELAY : role);
+        }
+        smallHosts.forEach(host -> assignRole(host, canAdd(LEDGER) ? LEDGER : canAdd(STANDBY) ? STANDBY : GATEWAY));
+    }
+
+    /** A large host gets several processes, because part of each replica's work stays on its node's one thread. */
+    private static int countProcesses(HostsFile.Entry host) {
+        return Math.max(1, (host.coreCount() + 1) / CORES_PER_PROCESS);
+    }
+
+    private void splitStandbyNodes() {
+        for (HostsFile.Entry node : findNodes(STANDBY).toList()) {
+            if (countProcesses(node) > 1 && !node.host().equals(nodes.getFirst().host()) && canAdd(STANDBY)) {
+                addNode(node, STANDBY, List.of());
             }
         }
-        return nodes;
+    }
+
+    private void splitLedgerNodes(List<String> ledgers) {
+        List<HostsFile.Entry> unsplit = findNodes(LEDGER).toList();
+        List<List<Integer>> groups = LedgerPlacement.place(
+                LedgerPlacement.listLedgers(ledgerCount),
+                unsplit.stream().map(HostsFile.Entry::coreCount).toList());
+        nodes.removeIf(node -> node.role() == LEDGER);
+        for (int index = 0; index < unsplit.size(); index++) {
+            List<Integer> group = groups.get(index);
+            int processCount = Math.min(countProcesses(unsplit.get(index)), group.size());
+            for (List<Integer> part : LedgerPlacement.place(group, Collections.nCopies(processCount, 1))) {
+                addNode(
+                        unsplit.get(index),
+                        LEDGER,
+                        part.stream().map(ledgers::get).toList());
+            }
+        }
     }
 
     /** Returns the roles of the largest hosts, the largest first. */
@@ -98,12 +115,10 @@ final class ZoneLayout {
 
     /** Returns the role that has the fewest cores for its work. */
     private Role selectRole(HostsFile.Entry host) {
-        Role selected = Stream.of(LEDGER, GATEWAY, STANDBY)
+        return Stream.of(LEDGER, GATEWAY, STANDBY)
                 .filter(this::canAdd)
                 .min(Comparator.comparingDouble(role -> countUsableCores(role, host) / getRelativeCost(role)))
                 .orElseThrow();
-        // A large ledger host brings a relay of its own, so it precedes a dedicated one.
-        return selected != LEDGER && canAdd(RELAY) ? RELAY : selected;
     }
 
     /** Ledger nodes are only as fast as the most loaded one, which matters if nextHost would relieve it. */
@@ -136,27 +151,37 @@ final class ZoneLayout {
     }
 
     private boolean canAdd(Role role) {
-        int maxCount = switch (role) {
+        return countNodes(role) < getMaxCount(role);
+    }
+
+    private int getMaxCount(Role role) {
+        return switch (role) {
             case SEQUENCER -> 1;
-            case RELAY ->
-                1 + RelayTree.recommendLeafCount((int) findNodes(LEDGER).count());
+            case RELAY -> 1 + RelayTree.recommendLeafCount(countNodes(LEDGER));
             case GATEWAY -> Integer.MAX_VALUE;
             case LEDGER -> ledgerCount;
             case STANDBY -> Math.ceilDiv(ledgerCount - zone, ClusterConfig.ZONE_COUNT);
         };
-        return findNodes(role).count() < maxCount;
+    }
+
+    private int countNodes(Role role) {
+        return (int) findNodes(role).count();
     }
 
     private Stream<HostsFile.Entry> findNodes(Role role) {
         return nodes.stream().filter(node -> node.role() == role);
     }
 
-    private void addNode(HostsFile.Entry host, Role role) {
-        nodes.add(new HostsFile.Entry(host.host(), role, zone, host.coreCount(), List.of(), null));
+    private void assignRole(HostsFile.Entry host, Role role) {
+        addNode(host, role, List.of());
         boolean fitsRelay = host.coreCount() >= MIN_CORES_FOR_OWN_RELAY && ownRelayCount < MAX_HOSTS_WITH_OWN_RELAY;
         if (role == LEDGER && (fitsRelay || ownRelayCount == 0)) {
             ownRelayCount++;
-            addNode(host, RELAY);
+            addNode(host, RELAY, List.of());
         }
+    }
+
+    private void addNode(HostsFile.Entry host, Role role, List<String> ledgers) {
+        nodes.add(new HostsFile.Entry(host.host(), role, zone, host.coreCount(), ledgers, null));
     }
 }

@@ -105,6 +105,21 @@ class InitCommandTest {
     }
 
     @Test
+    void keepsBusyLedgersAndRelaysOffSmallHostsThatOutnumberTheLedgers() throws IOException {
+        runInit(
+                        IntStream.range(0, 165)
+                                .mapToObj(
+                                        index -> index < 135 ? "small" + index + "\n" : "large" + index + " cores=8\n")
+                                .collect(Collectors.joining()),
+                        40)
+                .assertSucceeded();
+        assertThat(readCluster().nodes())
+                .filteredOn(node -> node.host().startsWith("small"))
+                .hasSize(135)
+                .allSatisfy(node -> assertThat(node.ledgers()).isNotEmpty().doesNotContain(0, 1));
+    }
+
+    @Test
     void rotateKeysReplacesTheAuthority() throws Exception {
         runInit(HOSTS, 3).assertSucceeded();
         X509Certificate oldCertificate = Pem.readCertificate(root.resolve("keys/front.pem"));
