@@ -49,8 +49,10 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--recovery-timeout", description = "Seconds to wait for the cluster after the load.")
     int recoveryTimeoutSeconds = 300;
 
-    @Option(names = "--retry-stride", description = "After the load, retry one in this many unanswered submissions.")
-    int retryStride = 1;
+    @Option(
+            names = "--upgrade-second",
+            description = "Until this second of the load, send only requests that release 1.0.0 supports.")
+    int upgradeSecond;
 
     @Option(
             names = "--restored",
@@ -69,9 +71,6 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (retryStride < 1) {
-            throw new IllegalArgumentException("--retry-stride=" + retryStride + " must be positive");
-        }
         PrintWriter diagnostics = command.commandLine().getErr();
         var options = new Audit.Options(
                 rate,
@@ -79,18 +78,19 @@ public final class AuditCommand implements Callable<Integer> {
                 accountCount,
                 customerBalance,
                 Duration.ofSeconds(callTimeoutSeconds),
-                Duration.ofSeconds(recoveryTimeoutSeconds));
+                Duration.ofSeconds(recoveryTimeoutSeconds),
+                Duration.ofSeconds(upgradeSecond));
         try (var audit = new Audit(ClientConfig.load(directory.resolve("client.toml")), options, diagnostics)) {
             diagnostics.println("load started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));
-            boolean hasPassed = printReport(audit.finish(retryStride));
+            boolean hasPassed = printReport(audit.finish());
             if (restoredDirectory != null) {
                 Path clientFile = restoredDirectory.resolve("client.toml");
                 diagnostics.println("waiting for " + clientFile);
                 while (!Files.exists(clientFile)) {
                     Thread.sleep(Duration.ofSeconds(1));
                 }
-                hasPassed &= printReport(audit.checkRestoredCluster(ClientConfig.load(clientFile), retryStride));
+                hasPassed &= printReport(audit.checkRestoredCluster(ClientConfig.load(clientFile)));
             }
             return hasPassed ? 0 : 1;
         }

@@ -56,8 +56,24 @@ final class FinalCheck {
         checkReplicas();
     }
 
+    void checkRestore(Recording calls, RestoreChecker restore, long restoredPosition) {
+        var reads = new ObservationChecker(calls.listObservations(), executor, report);
+        boolean isComplete = replayOrder(record -> {
+            if (record.position <= restoredPosition) {
+                restore.compareRestored(record, report);
+            }
+            restore.compareResults(record, report);
+            reads.acceptRecord(record);
+        });
+        if (isComplete) {
+            restore.finish(report);
+            reads.finish();
+            checkReplicas();
+        }
+    }
+
     /** Returns whether the whole published order was read. */
-    boolean replayOrder(Consumer<LogRecord> onRecord) {
+    private boolean replayOrder(Consumer<LogRecord> onRecord) {
         var order = new OrderVerifier(client, 0, executor, report.getViolations(Promise.SERIAL_ORDER), onRecord);
         try {
             long endPosition = callWithRetries(() -> HexmoorClient.await(client.readPosition()));
@@ -75,7 +91,7 @@ final class FinalCheck {
         return true;
     }
 
-    void checkReplicas() {
+    private void checkReplicas() {
         try {
             compareReplicas();
         } catch (HexmoorException e) {

@@ -3,6 +3,7 @@ package com.hexmoor.testing.audit;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.hexmoor.client.ClientConfig;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each HTTP request once, to one gateway. Thread-safe. */
@@ -47,7 +49,36 @@ final class HttpGateways implements AutoCloseable {
                 .toList();
     }
 
-    static ResultCode parseCode(JsonNode code) {
+    static long parseLong(JsonNode json, String field) {
+        return Long.parseLong(json.required(field).asText());
+    }
+
+    /** Returns the code of a result or a log entry, and throws if it contradicts the status. */
+    static ResultCode parseResultCode(JsonNode result) {
+        ResultCode code = parseCode(result.required(result.has("code") ? "code" : "status"));
+        if (!code.getStatus().name().equalsIgnoreCase(result.required("status").asText())) {
+            throw new IllegalArgumentException("status does not match code in result=" + result);
+        }
+        return code;
+    }
+
+    /** Returns the outcome of a final result or a log entry. */
+    static int parseOutcome(JsonNode result) {
+        ResultCode code = parseResultCode(result);
+        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.BALANCE_NOT_ZERO)
+                .filter(candidate -> ResultCode.fromOutcome(candidate) == code)
+                .findFirst()
+                .orElseThrow();
+        if (result.has("leg")) {
+            outcome = Outcome.encodeLegFailure(outcome, result.required("leg").asInt());
+        } else if (result.has("condition")) {
+            outcome = Outcome.encodeConditionFailure(
+                    outcome, result.required("condition").asInt());
+        }
+        return result.path("duplicate").asBoolean() ? Outcome.markDuplicate(outcome) : outcome;
+    }
+
+    private static ResultCode parseCode(JsonNode code) {
         return ResultCode.valueOf(code.asText().toUpperCase(Locale.ROOT));
     }
 
@@ -59,6 +90,12 @@ final class HttpGateways implements AutoCloseable {
      */
     <T> CompletableFuture<T> sendRequest(
             int gateway, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
+        return sendRequest(gateway, "POST", target, body, parser);
+    }
+
+    /** Sends body, if it is not null, with the HTTP method bodyMethod. */
+    <T> CompletableFuture<T> sendRequest(
+            int gateway, String bodyMethod, String target, @Nullable JsonNode body, Function<JsonNode, T> parser) {
         if (!permits.get(gateway).tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new HexmoorException(ResultCode.GATEWAY_UNAVAILABLE, "too many requests to gateway=" + gateway));
@@ -68,7 +105,7 @@ final class HttpGateways implements AutoCloseable {
                 .header("Authorization", "Bearer " + config.token())
                 .timeout(timeout.multipliedBy(2));
         if (body != null) {
-            request.POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+            request.method(bodyMethod, HttpRequest.BodyPublishers.ofString(body.toString()));
         }
         return CompletableFuture.supplyAsync(() -> parser.apply(fetchResponse(gateway, request.build())), threads);
     }

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.audit;
 
+import static com.hexmoor.testing.audit.HttpGateways.parseLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,26 +17,56 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Sends a read of the binary protocol through its HTTP route, so that one checker covers both. Thread-safe. */
 final class HttpReader {
     private final HttpGateways gateways;
     private final LedgerCodes ledgers;
+    private final BooleanSupplier isUpgraded;
 
-    HttpReader(HttpGateways gateways, LedgerCodes ledgers) {
+    HttpReader(HttpGateways gateways, LedgerCodes ledgers, BooleanSupplier isUpgraded) {
+        this.isUpgraded = isUpgraded;
         this.gateways = gateways;
         this.ledgers = ledgers;
     }
 
     /** Returns an empty value, and sends nothing, for a kind of request that has no translation. */
     Optional<CompletableFuture<Reply>> sendRequest(int gateway, Request request) {
+        if (needsUpgrade(request) && !isUpgraded.getAsBoolean()) {
+            return Optional.empty();
+        }
         return switch (request) {
             case Request.ReadBalances read -> Optional.of(readBalances(gateway, read));
             case Request.ReadStatement read -> Optional.of(readStatement(gateway, read));
             case Request.ListAccounts read when read.firstAccount() == 0 -> Optional.of(listAccounts(gateway, read));
             case Request.ReadTotals read -> Optional.of(readTotals(gateway, read));
+            case Request.LookupTransfer read
+            when read.minPosition() == Request.LATEST -> Optional.of(lookUpTransfer(gateway, read));
+            case Request.ReadLog read -> Optional.of(readLog(gateway, read));
             default -> Optional.empty();
         };
+    }
+
+    /** The HTTP API of release 1.0.0 has no position parameter, and another form of duplicates in the log. */
+    private static boolean needsUpgrade(Request request) {
+        return switch (request) {
+            case Request.ListAccounts read -> read.position() != Request.LATEST;
+            case Request.ReadTotals read -> read.position() != Request.LATEST;
+            default -> request instanceof Request.ReadLog;
+        };
+    }
+
+    private CompletableFuture<Reply> lookUpTransfer(int gateway, Request.LookupTransfer read) {
+        String target = getLedgerPath(read.ledger()) + "/transfers/" + new TransferId(read.idHigh(), read.idLow());
+        return gateways.sendRequest(
+                gateway, target + "?", null, json -> LogEntryParser.parseEntries(List.of(json), ledgers));
+    }
+
+    private CompletableFuture<Reply> readLog(int gateway, Request.ReadLog read) {
+        String target = "/v1/log?from=" + read.fromPosition() + "&limit=" + read.limit() + "&";
+        return gateways.sendRequest(
+                gateway, target, null, json -> LogEntryParser.parsePage(json, read.fromPosition(), ledgers));
     }
 
     private CompletableFuture<Reply> readBalances(int gateway, Request.ReadBalances read) {
@@ -127,9 +158,5 @@ final class HttpReader {
                 json.optional("reference").map(JsonNode::asText),
                 parseLong(json, "amount"),
                 parseLong(json, "balance_after"));
-    }
-
-    private static long parseLong(JsonNode json, String field) {
-        return Long.parseLong(json.required(field).asText());
     }
 }

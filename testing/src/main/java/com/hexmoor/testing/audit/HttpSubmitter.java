@@ -5,10 +5,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.model.AccountUpdate;
 import com.hexmoor.protocol.model.Condition;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.ResultCode;
@@ -16,9 +17,9 @@ import com.hexmoor.protocol.model.Transfer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 
-/** Sends and records batches through POST /v1/transfers. One thread submits. */
+/** Sends and records transfers and account updates through HTTP. One thread submits. */
 final class HttpSubmitter {
     private final HttpGateways gateways;
     private final LedgerCodes ledgers;
@@ -33,16 +34,19 @@ final class HttpSubmitter {
         this.recording = recording;
     }
 
-    /** Sends the transfers among keys. Order holds within one request, so connection must be a new number. */
-    void submitTransfers(int[] keys, int gateway, int connection) {
+    /** Order holds only among the transfers, which share one request, so connection must be a new number. */
+    void submitOperations(int[] keys, int gateway, int connection) {
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode transfers = body.putArray("transfers");
         int[] transferKeys = new int[keys.length];
         for (int key : keys) {
             workload.fillOperation(key, operation);
-            if (OperationMapper.createValue(operation, ledgers) instanceof Transfer transfer) {
+            LedgerOperation value = OperationMapper.createValue(operation, ledgers);
+            if (value instanceof Transfer transfer) {
                 transferKeys[transfers.size()] = key;
                 fillJson(transfer, transfers.addObject());
+            } else {
+                submitUpdate(key, (AccountUpdate) value, gateway);
             }
         }
         int count = transfers.size();
@@ -50,23 +54,41 @@ final class HttpSubmitter {
             return;
         }
         long firstSubmission = recording.addBatch(Arrays.copyOf(transferKeys, count), connection);
-        gateways.sendRequest(gateway, "/v1/transfers?", body, response -> {
-                    for (int index = 0; index < count; index++) {
-                        recordResult(
-                                firstSubmission + index,
-                                response.required("results").required(index));
-                    }
-                    recording.countCalls("HTTP transfer answered", count);
-                    return response;
-                })
-                .whenComplete((_, error) -> {
-                    if (error != null) {
-                        HexmoorException failure = recording.addFailure("HTTP submission", error);
-                        for (int index = 0; index < count; index++) {
-                            recording.onFailure(firstSubmission + index, failure.getCode(), failure.getMessage());
-                        }
-                    }
-                });
+        recordFailure(firstSubmission, count, gateways.sendRequest(gateway, "/v1/transfers?", body, response -> {
+            for (int index = 0; index < count; index++) {
+                recordResult(
+                        firstSubmission + index, response.required("results").required(index));
+            }
+            recording.countCalls("HTTP transfer answered", count);
+            return response;
+        }));
+    }
+
+    private void submitUpdate(int key, AccountUpdate update, int gateway) {
+        ObjectNode body = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", update.id().toString())
+                .put("overdraft_limit", update.overdraftLimit())
+                .put("state", Objects.toString(update.state(), null));
+        String target = "/v1/ledgers/" + update.ledger() + "/accounts/" + update.account() + "?";
+        long submission = recording.addBatch(new int[] {key}, Recording.LIBRARY_CONNECTION);
+        recordFailure(submission, 1, gateways.sendRequest(gateway, "PATCH", target, body, response -> {
+            recordResult(submission, response);
+            recording.countCalls("HTTP update answered", 1);
+            return response;
+        }));
+    }
+
+    /** Gives count submissions the error of call, if it fails. */
+    private void recordFailure(long firstSubmission, int count, CompletableFuture<?> call) {
+        call.whenComplete((_, error) -> {
+            if (error != null) {
+                HexmoorException failure = recording.addFailure("HTTP submission", error);
+                for (int index = 0; index < count; index++) {
+                    recording.onFailure(firstSubmission + index, failure.getCode(), failure.getMessage());
+                }
+            }
+        });
     }
 
     private static void fillJson(Transfer transfer, ObjectNode json) {
@@ -91,27 +113,14 @@ final class HttpSubmitter {
     }
 
     private void recordResult(long submission, JsonNode result) {
-        ResultCode code = HttpGateways.parseCode(result.required(result.has("code") ? "code" : "status"));
-        if (!code.getStatus().name().equalsIgnoreCase(result.required("status").asText())) {
-            throw new IllegalArgumentException("status does not match code in result=" + result);
-        }
+        ResultCode code = HttpGateways.parseResultCode(result);
         if (!code.getStatus().isFinal()) {
             recording.onFailure(submission, code, "");
             return;
         }
-        int outcome = IntStream.rangeClosed(Outcome.COMMITTED, Outcome.BALANCE_NOT_ZERO)
-                .filter(candidate -> ResultCode.fromOutcome(candidate) == code)
-                .findFirst()
-                .orElseThrow();
-        if (result.has("leg")) {
-            outcome = Outcome.encodeLegFailure(outcome, result.required("leg").asInt());
-        } else if (result.has("condition")) {
-            outcome = Outcome.encodeConditionFailure(
-                    outcome, result.required("condition").asInt());
-        }
         recording.onOutcome(
                 submission,
-                result.path("duplicate").asBoolean() ? Outcome.markDuplicate(outcome) : outcome,
+                HttpGateways.parseOutcome(result),
                 result.required("position").asLong(),
                 Instant.parse(result.required("time").asText()).toEpochMilli());
     }

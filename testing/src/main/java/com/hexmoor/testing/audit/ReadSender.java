@@ -11,12 +11,15 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.Request.AccountKey;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -27,18 +30,29 @@ final class ReadSender implements AutoCloseable {
     private static final int LOG_PAGE_RECORDS = 20;
     private static final int PAGE_LIMIT = 50;
     private static final int STATEMENT_PAGE_COUNT = 6;
+    private static final int READS_PER_ROUND = 300;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
     private final AuditWorkload workload;
     private final Recording recording;
     private final List<HexmoorClient> clients = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
     private final Operation operation = new Operation();
-    private final long startMillis = System.currentTimeMillis();
+    private final long startMillis;
     private final HttpGateways httpGateways;
     private final HttpReader http;
+    private final AtomicInteger pendingCount = new AtomicInteger();
     private volatile boolean isClosing;
 
-    ReadSender(ClientConfig config, ClientOptions options, AuditWorkload workload, Recording recording) {
+    /** The load began at startMillis, and the cluster may run release 1.0.0 for upgradeTime after that. */
+    ReadSender(
+            ClientConfig config,
+            ClientOptions options,
+            AuditWorkload workload,
+            Recording recording,
+            long startMillis,
+            Duration upgradeTime) {
+        this.startMillis = startMillis;
         this.workload = workload;
         this.recording = recording;
         ClientOptions connectOptions = options.withRetryRefusals(false).withTimeout(Audit.CONNECT_TIMEOUT);
@@ -47,7 +61,10 @@ final class ReadSender implements AutoCloseable {
                     .withTimeout(options.timeout()));
         }
         httpGateways = new HttpGateways(config, options.timeout());
-        http = new HttpReader(httpGateways, clients.getFirst().getLedgers());
+        http = new HttpReader(
+                httpGateways,
+                clients.getFirst().getLedgers(),
+                () -> System.currentTimeMillis() - startMillis >= upgradeTime.toMillis());
     }
 
     void sendRandomRead() {
@@ -87,6 +104,19 @@ final class ReadSender implements AutoCloseable {
         long firstAccount = random.nextBoolean() ? 0 : key.account();
         var page = new Request.ListAccounts(samplePosition(seenPosition), key.ledger(), firstAccount, PAGE_LIMIT, "");
         sendRequest(seenPosition, page, false);
+    }
+
+    /** Sends at least readCount reads, with scans, and returns when each is answered or has failed. */
+    void sendReadsAndWait(int readCount) {
+        for (int sentCount = 0; sentCount < readCount; sentCount += READS_PER_ROUND) {
+            sendScans();
+            for (int index = 0; index < READS_PER_ROUND; index++) {
+                sendRandomRead();
+            }
+            while (pendingCount.get() > 0) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        }
     }
 
     /** No read is recorded after this returns. */
@@ -184,6 +214,7 @@ final class ReadSender implements AutoCloseable {
     }
 
     private void recordReply(long seenPosition, Request request, CompletableFuture<Reply> call, boolean isWitness) {
+        pendingCount.incrementAndGet();
         call.whenComplete((reply, error) -> {
             if (error == null) {
                 recording.addObservation(new Observation(seenPosition, request, reply, isWitness));
@@ -191,6 +222,7 @@ final class ReadSender implements AutoCloseable {
                 var failure = new Reply.Failure(ErrorCode.NOT_FOUND, "");
                 recording.addObservation(new Observation(seenPosition, request, failure, false));
             }
+            pendingCount.decrementAndGet();
         });
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletionException;
  * order needs no clock: each call records the highest position that any client had seen before it. Thread-safe.
  */
 final class Recording implements ResultListener {
-    /** The connection of a batch that goes through the client library, which may resend it. */
+    /** The connection of a batch whose order is not checked, such as one that the client library may resend. */
     static final int LIBRARY_CONNECTION = -1;
 
     /** Library clients that retry refusals, and so keep the order of their calls, count down from this connection. */

@@ -2,10 +2,18 @@ package com.hexmoor.testing.audit;
 
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 
-/** Checks that a restored cluster's published order starts with that of the original cluster. */
+/** Checks that a restored cluster's published order starts with that of the original cluster, and holds its results. */
 final class RestoreChecker {
+    private record RetryResult(long position, long hash) {}
+
     private final LongPages hashesByPosition = new LongPages();
+    private final PriorityQueue<RetryResult> results =
+            new PriorityQueue<>(Comparator.comparingLong(RetryResult::position));
 
     void acceptOriginal(LogRecord record) {
         hashesByPosition.set(record.position, hashRecord(record));
@@ -16,6 +24,39 @@ final class RestoreChecker {
         if (hashesByPosition.get(record.position) != hashRecord(record)) {
             report.addViolation(Promise.RESTORED_PREFIX, "position " + record.position + " differs after the restore");
         }
+    }
+
+    /** Adds the final results that the restored cluster gave. */
+    void expectResults(Recording retries, AuditWorkload workload) {
+        Operation operation = new Operation();
+        for (int submission = 0; submission < retries.getSubmissionCount(); submission++) {
+            long result = retries.getResult(submission);
+            if (result > 0) {
+                workload.fillOperation(retries.getKey(submission), operation);
+                long hash = hashResult(operation, Recording.getOutcome(result), retries.getTimeBits(submission));
+                results.add(new RetryResult(Recording.getPosition(result), hash));
+            }
+        }
+    }
+
+    void compareResults(LogRecord record, AuditReport report) {
+        while (!results.isEmpty() && results.element().position() <= record.position) {
+            report.addChecks(Promise.ACKNOWLEDGED, 1);
+            if (results.remove().hash() != hashResult(record.operation, record.outcome, (int) record.timeMillis)
+                    || Outcome.isDuplicate(record.outcome)) {
+                report.addViolation(Promise.ACKNOWLEDGED, "a retry's result differs from position " + record.position);
+            }
+        }
+    }
+
+    void finish(AuditReport report) {
+        results.forEach(result -> report.addViolation(
+                Promise.ACKNOWLEDGED, "a retry got position " + result.position() + ", which is not published"));
+    }
+
+    /** Ignores the duplicate flag, which a retry's result has and its original lacks. */
+    private static long hashResult(Operation operation, int outcome, int timeBits) {
+        return ObservationChecker.hashRecord(operation, Outcome.markDuplicate(outcome), timeBits, 0);
     }
 
     private static long hashRecord(LogRecord record) {

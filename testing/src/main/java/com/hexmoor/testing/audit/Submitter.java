@@ -77,7 +77,7 @@ final class Submitter implements AutoCloseable {
             connections.set(gateway, openConnection(gateway));
         }
         if (random.nextDouble() < HTTP_SHARE) {
-            http.submitTransfers(keys, gateway, connectionCount++);
+            http.submitOperations(keys, gateway, connectionCount++);
         } else if (random.nextBoolean() && connections.get(gateway).canSend()) {
             submitDirectly(keys, connections.get(gateway));
         } else {

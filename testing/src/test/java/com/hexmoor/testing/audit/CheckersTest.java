@@ -3,7 +3,9 @@ package com.hexmoor.testing.audit;
 import static com.hexmoor.testing.audit.Recording.FIRST_RETRYING_CONNECTION;
 import static com.hexmoor.testing.audit.Recording.LIBRARY_CONNECTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.hexmoor.cli.verify.LogRecord;
 import com.hexmoor.cli.verify.SerialExecutor;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -15,7 +17,12 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +33,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants one defect at a time in a correct history, and expects exactly the matching promises to be violated. */
@@ -245,6 +253,73 @@ class CheckersTest {
         log.getLast().principal++;
         restore.compareRestored(log.getLast(), report);
         assertThat(report.listViolatedPromises()).containsExactly(Promise.RESTORED_PREFIX);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0, false", "1, 0, 0, true", "0, -1, 0, true", "0, 1, 0, true", "0, 2, 0, true", "0, 0, 1, true"})
+    void comparesARetryAfterARestore(int outcomeError, int positionError, int timeError, boolean isViolation) {
+        LogRecord original = publishKey(9000);
+        publishKey(9000);
+        var retries = new Recording();
+        retries.onOutcome(
+                retries.addBatch(new int[] {9000}, 0),
+                Outcome.markDuplicate(original.outcome) + outcomeError,
+                original.position + positionError,
+                TIME_MILLIS + timeError);
+        var report = new AuditReport();
+        var restore = new RestoreChecker();
+        restore.expectResults(retries, workload);
+        log.forEach(record -> restore.compareResults(record, report));
+        restore.finish(report);
+        assertThat(report.listViolatedPromises()).isEqualTo(isViolation ? List.of(Promise.ACKNOWLEDGED) : List.of());
+    }
+
+    @Test
+    void acceptsACorrectHttpLogPage() throws IOException {
+        addHttpLogPage("", "");
+        assertViolations();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'\"-5\"', '\"-6\"'",
+        "invoice, receipt",
+        "account_not_found, account_closed",
+        "'\"leg\": 0', '\"leg\": 1'",
+        "08:00:00Z, 08:00:01Z",
+        "'\"original_position\": \"', '\"original_position\": \"1'"
+    })
+    void findsAWrongFieldInAnHttpLogPage(String correctText, String wrongText) throws IOException {
+        addHttpLogPage(correctText, wrongText);
+        assertViolations(Promise.STABLE_RECORDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'\"next_position\": \"', '\"next_position\": \"1'", "'\"repeated\"', '\"legs\": [], \"repeated\"'"})
+    void refusesAnInconsistentHttpLogPage(String correctText, String wrongText) {
+        assertThatIllegalArgumentException().isThrownBy(() -> addHttpLogPage(correctText, wrongText));
+    }
+
+    /** Records the JSON of a rejected transfer and its duplicate, with correctText replaced by wrongText. */
+    private void addHttpLogPage(String correctText, String wrongText) throws IOException {
+        var ledgers = new LedgerCodes(List.of("USD", "EUR", "GBP"));
+        Transfer transfer =
+                Transfer.of(new TransferId(0, 7), "EUR", 777_001, 777_002, 5).withReference("invoice");
+        long position =
+                publishOperation(operation -> OperationMapper.fillOperation(transfer, ledgers, operation)).position;
+        publishOperation(operation -> OperationMapper.fillOperation(transfer, ledgers, operation));
+        String content = """
+                "type": "transfer", "id": "7", "reference": "invoice", "status": "rejected", "code": "account_not_found",
+                "leg": 0, "legs": [{"ledger": "EUR", "account": "777001", "amount": "-5"},
+                                   {"ledger": "EUR", "account": "777002", "amount": "5"}]""";
+        String page = """
+                {"entries": [{"position": "%d", "time": "2027-01-15T08:00:00Z", %s},
+                             {"position": "%d", "time": "2027-01-15T08:00:00Z", "type": "duplicate",
+                              "original_position": "%d", "repeated": {%s}}],
+                 "next_position": "%d"}""".formatted(position, content, position + 1, position, content, position + 2);
+        var reply = LogEntryParser.parsePage(
+                new ObjectMapper().readTree(page.replace(correctText, wrongText)), position, ledgers);
+        recording.addObservation(new Observation(0, new Request.ReadLog(position, 2), reply, false));
     }
 
     /** Records the statement of a new account with three credits, after plantDefect has changed it. */

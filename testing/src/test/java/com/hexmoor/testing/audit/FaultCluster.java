@@ -89,11 +89,13 @@ final class FaultCluster implements AutoCloseable {
     }
 
     Audit startAudit(long customerBalance, Duration recoveryTimeout) {
-        return startAudit(new Audit.Options(500, 100, 300, customerBalance, Duration.ofSeconds(3), recoveryTimeout));
+        return startAudit(new Audit.Options(
+                500, 100, 300, customerBalance, Duration.ofSeconds(3), recoveryTimeout, Duration.ZERO));
     }
 
     Audit startAuditAtRate(long customerBalance, int rate) {
-        return startAudit(new Audit.Options(rate, 100, 300, customerBalance, Duration.ofSeconds(3), HANG_TIMEOUT));
+        return startAudit(
+                new Audit.Options(rate, 100, 300, customerBalance, Duration.ofSeconds(3), HANG_TIMEOUT, Duration.ZERO));
     }
 
     private Audit startAudit(Audit.Options options) {

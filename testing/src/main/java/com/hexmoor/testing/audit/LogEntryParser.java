@@ -1,0 +1,120 @@
+package com.hexmoor.testing.audit;
+
+import static com.hexmoor.testing.audit.HttpGateways.parseLong;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.RecordPage;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.AccountState;
+import com.hexmoor.protocol.model.AccountUpdate;
+import com.hexmoor.protocol.model.Condition;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import java.time.Instant;
+import java.util.List;
+
+/** Converts the HTTP API's log entries to records. It shares no code with the gateway's writer. */
+final class LogEntryParser {
+    private LogEntryParser() {}
+
+    /** Parses the reply of GET /v1/log. The page ends before a create_ledger entry, whose JSON has no ledger index. */
+    static Reply.Records parsePage(JsonNode page, long fromPosition, LedgerCodes ledgers) {
+        JsonNode entries = page.required("entries");
+        if (parseLong(page, "next_position") != fromPosition + entries.size()) {
+            throw new IllegalArgumentException("next_position=" + page.get("next_position") + " does not follow "
+                    + entries.size() + " entries from position " + fromPosition);
+        }
+        return parseEntries(
+                entries.valueStream()
+                        .takeWhile(entry -> !hasType(entry, "create_ledger"))
+                        .toList(),
+                ledgers);
+    }
+
+    static Reply.Records parseEntries(List<JsonNode> entries, LedgerCodes ledgers) {
+        var page = new RecordPage.Builder();
+        var operation = new Operation();
+        long position = 0;
+        for (JsonNode entry : entries) {
+            boolean isDuplicate = hasType(entry, "duplicate");
+            if (isDuplicate && (entry.has("status") || entry.has("legs"))) {
+                throw new IllegalArgumentException("a duplicate has its own status or legs: " + entry);
+            }
+            JsonNode content = isDuplicate ? entry.required("repeated") : entry;
+            OperationMapper.fillOperation(parseOperation(content), ledgers, operation);
+            ByteWriter payload = new ByteWriter().writeVarint(0);
+            OperationCodec.encode(operation, payload);
+            int outcome = HttpGateways.parseOutcome(content);
+            position = parseLong(entry, "position");
+            page.addRecord(
+                    position,
+                    Instant.parse(entry.required("time").asText()).toEpochMilli(),
+                    isDuplicate ? Outcome.markDuplicate(outcome) : outcome,
+                    isDuplicate ? parseLong(entry, "original_position") : 0,
+                    payload.getArray(),
+                    0,
+                    payload.getLength());
+        }
+        return new Reply.Records(position, List.of(), page.buildPage());
+    }
+
+    private static boolean hasType(JsonNode entry, String type) {
+        return entry.required("type").asText().equals(type);
+    }
+
+    private static LedgerOperation parseOperation(JsonNode json) {
+        return switch (json.required("type").asText()) {
+            case "transfer" -> parseTransfer(json);
+            case "open_account" ->
+                new AccountOpening(
+                        json.required("ledger").asText(),
+                        parseLong(json, "account"),
+                        parseLong(json, "opening_balance"),
+                        parseLong(json, "overdraft_limit"),
+                        AccountState.parse(json.required("state").asText()));
+            case "update_account" ->
+                new AccountUpdate(
+                        TransferId.parse(json.required("id").asText()),
+                        json.required("ledger").asText(),
+                        parseLong(json, "account"),
+                        json.has("overdraft_limit") ? parseLong(json, "overdraft_limit") : null,
+                        json.has("state")
+                                ? AccountState.parse(json.required("state").asText())
+                                : null);
+            default -> throw new IllegalArgumentException("unknown type in log entry " + json);
+        };
+    }
+
+    private static Transfer parseTransfer(JsonNode json) {
+        List<Leg> legs = json.required("legs")
+                .valueStream()
+                .map(leg ->
+                        new Leg(leg.required("ledger").asText(), parseLong(leg, "account"), parseLong(leg, "amount")))
+                .toList();
+        List<Condition> conditions = json.path("conditions")
+                .valueStream()
+                .map(condition -> new Condition(
+                        condition.required("ledger").asText(),
+                        parseLong(condition, "account"),
+                        condition.has("min_balance") ? parseLong(condition, "min_balance") : Long.MIN_VALUE,
+                        condition.has("max_balance") ? parseLong(condition, "max_balance") : Long.MAX_VALUE))
+                .toList();
+        return new Transfer(
+                TransferId.parse(json.required("id").asText()),
+                legs,
+                conditions,
+                json.path("reference").textValue(),
+                json.has("expires_at")
+                        ? Instant.parse(json.required("expires_at").asText())
+                        : null);
+    }
+}

@@ -1,0 +1,68 @@
+package com.hexmoor.testing.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.cli.Main;
+import com.hexmoor.cli.cluster.LocalCluster;
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Audits a cluster that is restored from the archive of a running one. */
+class RestoreUnderLoadFaultTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void restoredClusterHasAPrefixAndAnswersRetriesAndReads() throws IOException {
+        Path oldDirectory = directory.resolve("old");
+        Path newDirectory = directory.resolve("new");
+        String archiveUrl = "file:" + Files.createDirectory(directory.resolve("archive"));
+        Map<String, String> settings = Map.of(
+                "archive_url", archiveUrl, "archive_interval_millis", "500", "common_checkpoint_positions", "256");
+        try (var cluster = new FaultCluster(oldDirectory, new Topology(List.of("USD", "EUR"), 1, 1, 0), settings)) {
+            cluster.startAllNodes();
+            Archive archive = Archives.openCluster(
+                    archiveUrl, LocalCluster.open(oldDirectory).getConfig().clusterId());
+            try (Audit audit = cluster.startAudit(50_000)) {
+                long minPosition = audit.getSeenPosition() + 1500;
+                cluster.waitUntil(
+                        "the archive holds position " + minPosition,
+                        () -> archive.getSize(ArchivedState.KEY) != Archive.ABSENT
+                                && ArchivedState.read(archive).position() >= minPosition
+                                && new ArchivedHistory(archive, "USD").findEnd().position() >= minPosition
+                                && new ArchivedHistory(archive, "EUR").findEnd().position() >= minPosition);
+                assertThat(Main.createCommandLine()
+                                .setOut(new PrintWriter(Writer.nullWriter()))
+                                .execute("restore", "--from", archiveUrl, "-d", newDirectory.toString()))
+                        .isZero();
+                cluster.checkGuarantees(audit);
+                cluster.killNodes(cluster.listNodes(_ -> true));
+
+                try (var restored = new FaultCluster(newDirectory)) {
+                    restored.startAllNodes();
+                    AuditReport report =
+                            audit.checkRestoredCluster(ClientConfig.load(newDirectory.resolve("client.toml")));
+                    assertThat(report.listViolatedPromises()).as("%s", report).isEmpty();
+                    assertThat(report.getCheckCount(Promise.RESTORED_PREFIX))
+                            .isBetween(minPosition, audit.getSeenPosition() - 1);
+                    assertThat(List.of(Promise.ACKNOWLEDGED, Promise.PREFIX_READS, Promise.REPLICAS_AGREE))
+                            .allMatch(promise -> report.getCheckCount(promise) > 0);
+                }
+            }
+        }
+    }
+}
