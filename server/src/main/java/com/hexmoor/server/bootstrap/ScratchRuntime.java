@@ -177,6 +177,9 @@ final class ScratchRuntime implements NodeRuntime {
         public void rename(String source, String target) {}
 
         @Override
+        public void link(String source, String target) {}
+
+        @Override
         public void delete(String path) {}
 
         @Override

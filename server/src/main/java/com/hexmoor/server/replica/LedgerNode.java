@@ -191,6 +191,7 @@ public final class LedgerNode implements Node {
         var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
         hosts.forEach(host -> message.writeVarint(host.ledger)
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
+        hosts.stream().filter(ReplicaHost::isBackfilling).forEach(host -> message.writeVarint(host.ledger));
         sendToSequencers(message);
         if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(

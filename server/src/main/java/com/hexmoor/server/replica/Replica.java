@@ -126,10 +126,12 @@ final class Replica implements ReplicaView {
                 runtime,
                 ledger,
                 history,
+                idIndex.getArchivedFiles(),
                 services.historyVolume(),
                 services.transferLinks(),
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
-        snapshotServer = new SnapshotServer(runtime, ledger, checkpointer::openSnapshot, services.transfers());
+        snapshotServer = new SnapshotServer(
+                runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
         Archive archive = runtime.getArchive();
         backups = archive == null
                 ? null

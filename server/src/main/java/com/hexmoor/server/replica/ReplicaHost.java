@@ -6,6 +6,7 @@ import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.backup.RestoreLoader;
 import com.hexmoor.server.replica.input.ParallelInputs;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
+import com.hexmoor.server.replica.recovery.Generation;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
@@ -144,7 +145,7 @@ final class ReplicaHost {
                 deadline = Math.min(deadline, current.restore.doWork(nowNanos, current.isRecovering(), snapshots));
             }
             current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
-            if (!wasReady && isReady()) {
+            if (!wasReady && isServing()) {
                 wasReady = true;
                 runtime.log(Level.INFO, "replica_ready", "ledger", code, "position", current.getExecutedPosition());
             }
@@ -209,7 +210,16 @@ final class ReplicaHost {
         return replica == null ? LOADING_REPORT : replica.createReport(hasDiskSpace && isDurable());
     }
 
+    /** Returns whether a sibling's disk may now be replaced. */
     boolean isReady() {
+        return isServing() && !isBackfilling();
+    }
+
+    boolean isBackfilling() {
+        return replica != null && replica.maintenance.isBackfilling();
+    }
+
+    private boolean isServing() {
         return isDurable() && feed.isCaughtUp(getExecutedPosition());
     }
 
@@ -260,8 +270,11 @@ final class ReplicaHost {
             problems.add(code + " cannot catch up: " + catchUpProblem);
         } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
             problems.add(code + " waits for two sequencers to report the end of the log");
-        } else if (!isReady()) {
+        } else if (!isServing()) {
             problems.add(code + " is catching up, at position " + getReplica().getExecutedPosition());
+        } else if (isBackfilling()) {
+            problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
+                    + replica.maintenance.describeBackfill());
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
                     .map(oldest::getParticipant)
@@ -335,9 +348,17 @@ final class ReplicaHost {
     }
 
     private void installSnapshot() {
+        Generation next = directory.getNextGeneration();
+        Runnable prepareBackfill = getReplica()
+                .maintenance
+                .createBackfillTask(
+                        snapshots.getSiblingRange(),
+                        next.getDirectory(ReplicaPart.HISTORY),
+                        next.getDirectory(ReplicaPart.IDS));
         closeReplica();
+        getLoadQueue().execute(prepareBackfill, () -> {});
         loadReplica(
-                directory.getNextGeneration().getDirectory(ReplicaPart.CHECKPOINTS),
+                next.getDirectory(ReplicaPart.CHECKPOINTS),
                 loaded -> {
                     Replica installed = directory.adoptNextGeneration(() -> createReplica(loaded));
                     snapshotCount++;

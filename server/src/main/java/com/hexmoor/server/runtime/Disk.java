@@ -19,6 +19,9 @@ public interface Disk {
     /** Atomically replaces target with source, in the same directory. */
     void rename(String source, String target);
 
+    /** Adds target, which must not exist, as a hard link to source. It creates target's directories as {@link #open} does. */
+    void link(String source, String target);
+
     /** Deletes path if it exists. Open handles stay readable. */
     void delete(String path);
 

@@ -25,6 +25,7 @@ final class LedgerProgress {
     private long layoutVersion;
     private Layout.@Nullable Move move;
     private long moveVersion;
+    private boolean isTargetBackfilling;
     private long goalPosition;
     private long goalNanos;
     private long majorityPosition;
@@ -69,8 +70,14 @@ final class LedgerProgress {
         boolean isOutdated = move != null && node == move.target() && nodeLayoutVersion < moveVersion;
         if (!isOutdated && replicas.stream().anyMatch(replica -> replica.index() == node)) {
             positionsByNode.put(node, position);
+            isTargetBackfilling &= move != null && node != move.target();
             updatePositions();
         }
+    }
+
+    /** Notes that node, as of its last report, lacks archived files that its siblings keep. */
+    void setBackfilling(int node) {
+        isTargetBackfilling |= move != null && node == move.target();
     }
 
     /**
@@ -78,7 +85,7 @@ final class LedgerProgress {
      * can have dropped without the target's report. Later goals show that the target keeps up with its siblings.
      */
     boolean checkMoveCompleted(long lastPosition, long nowNanos) {
-        if (move == null || getPosition(move.target()) < goalPosition) {
+        if (move == null || isTargetBackfilling || getPosition(move.target()) < goalPosition) {
             return false;
         }
         if (goalPosition != NO_GOAL && nowNanos - goalNanos < MAX_TARGET_LAG_NANOS) {

@@ -58,6 +58,9 @@ final class LogRetention {
             isInformative &= position > 0;
             ledgers.get(ledger).addReport(link.getPeer(), runtime.getPeerLayoutVersion(link), position);
         }
+        while (message.hasRemaining()) {
+            ledgers.get(message.readVarintAsInt()).setBackfilling(link.getPeer());
+        }
         hasInformativeReport |= isInformative;
         highestReportedPosition = ledgers.stream()
                 .mapToLong(LedgerProgress::getFastestPosition)

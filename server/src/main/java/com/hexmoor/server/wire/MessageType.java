@@ -20,7 +20,7 @@ public final class MessageType {
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
     public static final int SLICE = 44;
 
-    /** Replica to sequencers: count, then for each hosted replica varint ledger and varint durable position. */
+    /** Replica to sequencers: count, then for each hosted replica varint ledger and durable position; then the backfilling ledgers. */
     public static final int DURABLE_POSITIONS = 45;
 
     /** Sequencer to sequencer: varint time of sending. */
@@ -81,10 +81,10 @@ public final class MessageType {
     /** Reply to QUERY: varint request id, then the answer. */
     public static final int QUERY_REPLY = 71;
 
-    /** Replica to sibling: varint ledger, varint request id, varint number of a sealed segment, varint file offset. */
+    /** Replica to sibling: varint ledger, varint request id, kind and name of an immutable file, varint file offset. */
     public static final int FETCH_SEGMENT = 77;
 
-    /** Reply to FETCH_SEGMENT: varint ledger, varint request id, varint file size (0 if unavailable), the next bytes. */
+    /** Reply to FETCH_SEGMENT: varint ledger, varint request id, status; if present, varint file size and the next bytes. */
     public static final int SEGMENT = 78;
 
     /** Gateway to follower or root relay, and the reply to FETCH_CHUNKS: the set of recipients, then a chunk. */
@@ -108,7 +108,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */
     public static final int OPEN_SNAPSHOT = 92;
 
-    /** Reply to OPEN_SNAPSHOT: varint ledger, varint request id, manifest. */
+    /** Reply to OPEN_SNAPSHOT: varint ledger, varint request id, backfill range, manifest. */
     public static final int SNAPSHOT_MANIFEST = 93;
 
     /** Replica to sibling: the varints ledger, file index in the manifest, file offset and byte count. */

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,6 +89,14 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void rename(String source, String target) {
         changeDirectory(new DirectoryChange(getDirectory(source), source, target, getFile(source)));
+    }
+
+    @Override
+    public void link(String source, String target) {
+        if (files.containsKey(target)) {
+            throw new UncheckedIOException(new FileAlreadyExistsException(target));
+        }
+        changeDirectory(new DirectoryChange(getDirectory(target), null, target, getFile(source)));
     }
 
     @Override

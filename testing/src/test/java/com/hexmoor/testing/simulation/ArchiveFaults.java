@@ -3,7 +3,6 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
 import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +36,6 @@ final class ArchiveFaults {
     private final List<Runnable> pendingRepairs = new ArrayList<>();
     private final Set<String> temporarilyDamagedKeys = new HashSet<>();
     private final Set<String> confirmedKeys = new HashSet<>();
-
-    /** The intact content of the segments that were damaged after their confirmation. */
-    private final Map<String, byte[]> lostConfirmedSegments = new TreeMap<>();
 
     ArchiveFaults(SimulationContext context, RandomChoices random) {
         this.context = context;
@@ -83,21 +79,6 @@ final class ArchiveFaults {
         archive.setWriteListener(_ -> {});
         pendingRepairs.forEach(Runnable::run);
         pendingRepairs.clear();
-    }
-
-    /**
-     * A snapshot omits confirmed segments. If the archive has lost one and every replica's disk was damaged too, the faults
-     * have destroyed all of its copies, which no promise covers. That segment is put back.
-     */
-    void restoreSegmentsWithoutIntactReplica(Supervisor supervisor) {
-        lostConfirmedSegments.forEach((key, intact) -> {
-            int ledger = context.getCluster().getConfig().ledgers().indexOf(key.split("/", -1)[1]);
-            List<SimulatedMachine> hosts =
-                    context.findMachines(node -> node.ledgers().contains(ledger));
-            if (!hosts.isEmpty() && hosts.stream().allMatch(supervisor::isDamaged)) {
-                objects.put(key, intact);
-            }
-        });
     }
 
     private void injectFault() {
@@ -151,9 +132,6 @@ final class ArchiveFaults {
         }
         if (objects.containsKey(key) && !temporarilyDamagedKeys.contains(key) && random.drawChance(0.1)) {
             context.getStatistics().addCount("fault.ARCHIVE_LOST_SEGMENT", 1);
-            if (confirmedKeys.contains(key)) {
-                lostConfirmedSegments.put(key, objects.get(key));
-            }
             damageObject(key);
         }
     }

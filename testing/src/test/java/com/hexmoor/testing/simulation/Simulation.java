@@ -118,7 +118,6 @@ final class Simulation {
             scheduler.runFor(trafficNanos);
             faults.healFaults();
             archiveFaults.healFaults();
-            archiveFaults.restoreSegmentsWithoutIntactReplica(supervisor);
         } else {
             new DeadlineCheck(context, workload).requireFinished(trafficNanos);
         }

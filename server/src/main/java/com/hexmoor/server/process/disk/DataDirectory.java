@@ -101,6 +101,15 @@ public final class DataDirectory implements Disk, AutoCloseable {
     }
 
     @Override
+    public void link(String source, String target) {
+        Path file = root.resolve(target);
+        runAction("link", file, () -> {
+            createDirectories(Objects.requireNonNull(file.getParent()));
+            return Files.createLink(file, root.resolve(source));
+        });
+    }
+
+    @Override
     public void delete(String path) {
         Path file = root.resolve(path);
         runAction("delete", file, () -> Files.deleteIfExists(file));

@@ -11,6 +11,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.DiskReserve;
+import com.hexmoor.server.storage.history.BackfillRange;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
@@ -33,6 +34,9 @@ public final class SnapshotClient {
     /** A sibling without a checkpoint sends no manifest, so the catch-up waits only this long for one. */
     private static final long DECISION_NANOS = 1_000_000_000;
 
+    /** A copy that takes longer may be slower than executing, so a replica with a state of its own then does both. */
+    private static final long MAX_SUSPENSION_NANOS = 5_000_000_000L;
+
     private static final long EXCLUSION_NANOS = 10_000_000_000L;
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
     private static final int EXECUTION_COST = 2;
@@ -49,7 +53,9 @@ public final class SnapshotClient {
     private final List<Link> askedLinks = new ArrayList<>();
     private final Map<Link, SiblingSource> sources = new HashMap<>();
 
+    private BackfillRange siblingRange = BackfillRange.EMPTY;
     private long requestNanos;
+    private long suspensionEndNanos;
     private int primaryNode;
     private long positionAtRequest = -1;
     /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
@@ -71,8 +77,13 @@ public final class SnapshotClient {
 
     /** Returns whether fetching history now would probably be wasted. */
     public boolean isCopyingOrDeciding(long nowNanos) {
-        return download != null
+        return (download != null && nowNanos < suspensionEndNanos)
                 || (isAwaitingManifest() && positionAtRequest == 0 && nowNanos - requestNanos < DECISION_NANOS);
+    }
+
+    /** Returns the archived files that the siblings had on local disk when they sent their last manifests. */
+    public BackfillRange getSiblingRange() {
+        return siblingRange;
     }
 
     /** Returns the progress of the copy, or null if there is none. */
@@ -91,6 +102,7 @@ public final class SnapshotClient {
         if (message.readVarint() != requestNanos || !askedLinks.contains(link)) {
             return;
         }
+        siblingRange = siblingRange.addRange(BackfillRange.decode(message));
         var source = new SiblingSource(link, SnapshotManifest.decode(message));
         sources.put(link, source);
         if (download != null) {
@@ -121,6 +133,7 @@ public final class SnapshotClient {
                 manifest.checkpointPosition(),
                 "bytes",
                 manifest.getFileBytes());
+        suspensionEndNanos = catchUp.getPosition() == 0 ? Long.MAX_VALUE : runtime.getNanoTime() + MAX_SUSPENSION_NANOS;
         download = new SnapshotDownload(
                 runtime, directory.clearNextGeneration(), manifest, primary, catchUp.getWindowBytes());
         return download;
@@ -193,6 +206,7 @@ public final class SnapshotClient {
 
     private void requestManifests(long position, long nowNanos) {
         closeSessions();
+        siblingRange = BackfillRange.EMPTY;
         requestNanos = nowNanos;
         isCatchUpStalled = position == positionAtRequest;
         positionAtRequest = position;

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.BackfillRange;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,15 +40,21 @@ public final class SnapshotServer {
 
     private final int ledger;
     private final Supplier<@Nullable OpenSnapshot> openSnapshot;
+    private final Supplier<BackfillRange> localRange;
     private final TransferQueue transfers;
     private final BackgroundQueue readQueue;
     private final List<Session> sessions = new ArrayList<>();
 
     /** openSnapshot returns null while the replica has no checkpoint, or is writing one. */
     public SnapshotServer(
-            NodeRuntime runtime, int ledger, Supplier<@Nullable OpenSnapshot> openSnapshot, TransferQueue transfers) {
+            NodeRuntime runtime,
+            int ledger,
+            Supplier<@Nullable OpenSnapshot> openSnapshot,
+            Supplier<BackfillRange> localRange,
+            TransferQueue transfers) {
         this.ledger = ledger;
         this.openSnapshot = openSnapshot;
+        this.localRange = localRange;
         this.transfers = transfers;
         readQueue = runtime.createBackgroundQueue("snapshot-read");
     }
@@ -81,8 +88,8 @@ public final class SnapshotServer {
             OpenSnapshot opened = session.snapshot == null ? openSnapshot.get() : null;
             if (opened != null) {
                 session.snapshot = opened;
-                MessageFragments.sendMessage(
-                        session.link, opened.manifest().encode(startReply(MessageType.SNAPSHOT_MANIFEST, session, 0)));
+                ByteWriter reply = localRange.get().encode(startReply(MessageType.SNAPSHOT_MANIFEST, session, 0));
+                MessageFragments.sendMessage(session.link, opened.manifest().encode(reply));
             }
         }
     }

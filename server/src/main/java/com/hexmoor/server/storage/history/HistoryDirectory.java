@@ -33,6 +33,10 @@ final class HistoryDirectory {
         return directory + "/" + name;
     }
 
+    List<String> listNames() {
+        return disk.list(directory);
+    }
+
     synchronized @Nullable SharedFile openIfPresent(String name) {
         checkOpen();
         return disk.exists(getPath(name)) ? openOrCreate(name) : null;

@@ -6,6 +6,8 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The version, file names and framing that all history files share. */
 final class HistoryFormat {
@@ -15,10 +17,18 @@ final class HistoryFormat {
     static final String SUMMARY_SUFFIX = ".summary";
     static final List<String> SUFFIXES = List.of(SEGMENT_SUFFIX, MARKS_SUFFIX, SUMMARY_SUFFIX);
 
+    private static final Pattern SEGMENT_FILE_NAME = Pattern.compile("([0-7][0-9a-f]{15})\\.(segment|marks|summary)");
+
     private HistoryFormat() {}
 
     static String getFileName(long segmentNumber, String suffix) {
         return HexFormat.of().toHexDigits(segmentNumber) + suffix;
+    }
+
+    /** Reverses {@link #getFileName}, and returns Long.MAX_VALUE for the name of any other file. */
+    static long parseNumber(String fileName) {
+        Matcher matcher = SEGMENT_FILE_NAME.matcher(fileName);
+        return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : Long.MAX_VALUE;
     }
 
     /** An unknown version stops the node, because a rebuild would delete the files. */

@@ -4,10 +4,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.ArchivedIdFiles;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The background jobs of one replica's history: scrub and repair, and with an archive, upload and deletion. */
+/** The background jobs of one replica's history: scrub and repair, and with an archive, upload, deletion and backfill. */
 public final class HistoryMaintenance {
     /** Writes the statement summary of a sealed segment, on a background thread. */
     @FunctionalInterface
@@ -23,13 +24,18 @@ public final class HistoryMaintenance {
     private final History history;
     private final HistoryVolume volume;
     private final HistoryScrubber scrubber;
+    private final SealedFileServer server;
+    private final SealedFileFetcher fetcher;
     private final SegmentRepair repair;
     private final @Nullable ArchiveJobs archiveJobs;
+    private final @Nullable Backfill backfill;
 
+    /** idFiles is null without an archive. */
     public HistoryMaintenance(
             NodeRuntime runtime,
             int ledger,
             History history,
+            @Nullable ArchivedIdFiles idFiles,
             HistoryVolume volume,
             PeerLinks peers,
             SummaryBuilder summaryBuilder) {
@@ -38,12 +44,23 @@ public final class HistoryMaintenance {
         this.volume = volume;
         ledgerCode = runtime.getCluster().ledgers().get(ledger);
         scrubber = new HistoryScrubber(runtime, history);
-        repair = new SegmentRepair(runtime, ledger, history, peers);
+        server = new SealedFileServer(runtime, ledger, history, idFiles);
+        fetcher = new SealedFileFetcher(runtime, ledger, history, volume, peers);
+        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher);
         volume.histories.add(history);
         ArchivedHistory archive = history.store.archive;
-        archiveJobs = archive == null
-                ? null
-                : startArchiveJobs(new ArchiveContext(runtime, ledger, history, archive), ledger, summaryBuilder);
+        if (archive == null) {
+            archiveJobs = null;
+            backfill = null;
+        } else {
+            var context = new ArchiveContext(runtime, ledger, history, archive);
+            archiveJobs = startArchiveJobs(context, ledger, summaryBuilder);
+            backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
+        }
+        if (backfill != null) {
+            registerMetric(
+                    "backfilled_files_total", "Archived files fetched after a snapshot.", backfill::getFetchedCount);
+        }
         registerMetric("history_bytes", "The size of the history, on disk or in the archive.", history::getByteCount);
         registerMetric("history_local_bytes", "The size of the history on disk.", history::getLocalByteCount);
         registerMetric("scrubs_total", "Complete verifications of the local history.", scrubber::getCompletedPassCount);
@@ -62,7 +79,34 @@ public final class HistoryMaintenance {
             deadline = Math.min(deadline, archiveJobs.deleter.doWork(nowNanos));
             deadline = Math.min(deadline, archiveJobs.scrubber.doWork(nowNanos));
         }
-        return deadline;
+        if (backfill != null) {
+            deadline = Math.min(deadline, backfill.doWork(nowNanos));
+        }
+        return Math.min(deadline, fetcher.doWork(nowNanos));
+    }
+
+    /** Returns whether the replica lacks archived files that its siblings had on disk at its last snapshot. */
+    public boolean isBackfilling() {
+        return backfill != null && !backfill.isComplete();
+    }
+
+    public String describeBackfill() {
+        return backfill == null ? "" : backfill.describeProgress();
+    }
+
+    /** Returns what a sibling that copies a snapshot must backfill to have this replica's archived files. */
+    public BackfillRange getLocalRange() {
+        return backfill == null ? BackfillRange.EMPTY : backfill.getLocalRange();
+    }
+
+    /**
+     * Returns a blocking task that makes the snapshot in the two directories backfill siblingRange, and links this
+     * replica's archived files into them. It must run after this replica has closed, and before the snapshot is opened.
+     */
+    public Runnable createBackfillTask(BackfillRange siblingRange, String historyDirectory, String idDirectory) {
+        return backfill == null || siblingRange.equals(BackfillRange.EMPTY)
+                ? () -> {}
+                : backfill.createPreparationTask(siblingRange, historyDirectory, idDirectory);
     }
 
     public long getArchiveLagNanos() {
@@ -74,16 +118,19 @@ public final class HistoryMaintenance {
     }
 
     public void onFetchSegment(Link link, ByteReader message) {
-        repair.onFetchSegment(link, message);
+        server.onRequest(link, message);
     }
 
     public void onSegment(Link link, ByteReader message) {
-        repair.onSegment(link, message);
+        fetcher.onReply(link, message);
     }
 
     /** Closing the history abandons the background tasks. */
     public void close() {
         volume.histories.remove(history);
+        if (backfill != null) {
+            backfill.releasePermit();
+        }
         if (archiveJobs != null) {
             volume.deleters.remove(archiveJobs.deleter);
         }

@@ -24,10 +24,16 @@ public final class HistoryVolume {
     /** Two of each, so that the busiest ledger does not delay all others. */
     private static final int QUEUE_COUNT = 2;
 
+    /** Bounds the load that a node's backfills put on its disk, the archive and the siblings. */
+    private static final int MAX_BACKFILL_STEPS = 3;
+
     final BackgroundQueue scrubQueue;
     final BackgroundQueue deleteQueue;
     final List<History> histories = new ArrayList<>();
     final List<SegmentDeleter> deleters = new ArrayList<>();
+
+    /** Until then, files are fetched only from siblings, because the archive has failed. */
+    long nextDownloadNanos;
 
     private final NodeRuntime runtime;
     private final List<BackgroundQueue> segmentQueues;
@@ -39,6 +45,7 @@ public final class HistoryVolume {
     /** Negative if the setting is absent. */
     private final long maxLocalBytes;
 
+    private int backfillStepCount;
     private long freeBytes;
     private long sampleNanos;
 
@@ -92,10 +99,24 @@ public final class HistoryVolume {
         freeBytes += byteCount;
     }
 
+    boolean tryAcquireBackfillPermit() {
+        boolean isGranted = backfillStepCount < MAX_BACKFILL_STEPS && freeBytes >= reserveBytes;
+        backfillStepCount += isGranted ? 1 : 0;
+        return isGranted;
+    }
+
+    void releaseBackfillPermit() {
+        backfillStepCount--;
+    }
+
+    boolean isNearlyFull() {
+        return freeBytes < MIN_FREE_RESERVES * reserveBytes;
+    }
+
     boolean isAboveLimit() {
         long localBytes =
                 histories.stream().mapToLong(History::getLocalByteCount).sum();
-        return freeBytes < MIN_FREE_RESERVES * reserveBytes
+        return isNearlyFull()
                 || (maxLocalBytes < 0
                         ? freeBytes < (freeBytes + localBytes) / DEFAULT_FREE_DIVISOR
                         : localBytes > maxLocalBytes);

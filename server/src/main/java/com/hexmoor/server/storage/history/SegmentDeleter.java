@@ -61,15 +61,16 @@ final class SegmentDeleter {
     }
 
     private void commitDeletion(SegmentPrefix deleted) {
-        if (deleted.segmentCount() > context.history.getDeletable().segmentCount()) {
-            // The archive has lost a receipt since the verification started.
+        if (deleted.segmentCount() > context.history.getDeletable().segmentCount()
+                || deleted.segmentCount() != store.deleted.segmentCount() + 1) {
+            // The archive has lost a receipt since the verification started, or a backfill has added older segments.
             finishAttempt(false);
             return;
         }
         long freedBytes = deleted.byteCount() - store.deleted.byteCount();
         store.deleted = deleted;
         Supplier<Long> removeFiles = () -> {
-            store.removeDeletedFiles();
+            store.removeFiles(deleted.segmentCount() - 1);
             return freedBytes;
         };
         context.history.sync(() -> context.history.tasks.compute(queue, removeFiles, byteCount -> {

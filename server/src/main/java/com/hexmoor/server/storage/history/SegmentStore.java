@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * another copy can replace it; any other gives {@link CorruptDataException}.
  */
 final class SegmentStore {
-    private static final String BASE_FILE_NAME = "base";
+    static final String BASE_FILE_NAME = "base";
     private static final int MAX_ARCHIVE_PAGE_BYTES = 32 << 10;
 
     /** The archive cache holds this many times pageBytes. */
@@ -44,6 +45,9 @@ final class SegmentStore {
     volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
     volatile SegmentPrefix archived = SegmentPrefix.EMPTY;
     volatile SegmentPrefix deleted = SegmentPrefix.EMPTY;
+
+    /** The range of the {@link Backfill} in progress, or the empty one. For the node thread. */
+    BackfillRange backfillRange = BackfillRange.EMPTY;
 
     private final @Nullable ArchiveCache archiveCache;
     private final int maxCachedCount;
@@ -93,7 +97,20 @@ final class SegmentStore {
                 deleted = deleted.selectLonger(omitted);
             }
         }
-        removeDeletedFiles();
+        try (SharedFile backfill = directory.openIfPresent(Backfill.FILE_NAME)) {
+            if (backfill == null) {
+                removeFiles(deleted.segmentCount() - 1);
+            } else {
+                backfillRange = BackfillRange.decode(HistoryFormat.readBlock(backfill.file, backfill.path, 0));
+            }
+        }
+    }
+
+    /** Makes readers use the local files of the segments after shorter, in place of their objects. */
+    synchronized void shortenDeleted(SegmentPrefix shorter) {
+        LongStream numbers = LongStream.range(shorter.segmentCount(), deleted.segmentCount());
+        deleted = shorter;
+        numbers.forEach(this::evictSegment);
     }
 
     /** Takes over the reference to newActive, which is null until the segment after the full ones has a file. */
@@ -174,13 +191,15 @@ final class SegmentStore {
     /** Opens a file of a segment on disk, or in the archive if the segment is deleted. */
     SharedFile openFile(long number, String suffix) {
         String name = HistoryFormat.getFileName(number, suffix);
-        SharedFile shared = number < deleted.segmentCount() ? null : directory.openIfPresent(name);
-        if (shared != null) {
-            return shared;
-        }
-        // The segment may have been deleted since the first check.
         if (number >= deleted.segmentCount()) {
-            throw new CorruptDataException("history file=" + directory.getPath(name) + " is missing");
+            SharedFile shared = directory.openIfPresent(name);
+            if (shared != null) {
+                return shared;
+            }
+            // The segment may have been deleted since the first check.
+            if (number >= deleted.segmentCount()) {
+                throw new CorruptDataException("history file=" + directory.getPath(name) + " is missing");
+            }
         }
         if (archive == null || archiveCache == null) {
             throw new CorruptDataException(
@@ -212,9 +231,8 @@ final class SegmentStore {
         }
     }
 
-    /** Removes the local files of the last deleted segment, once the journal has its deletion. */
-    void removeDeletedFiles() {
-        long number = deleted.segmentCount() - 1;
+    /** Removes the local files of a segment, once the journal has its deletion. A negative number is ignored. */
+    void removeFiles(long number) {
         if (number >= 0) {
             HistoryFormat.SUFFIXES.forEach(suffix -> directory.delete(HistoryFormat.getFileName(number, suffix)));
             directory.syncEntries();

@@ -143,7 +143,7 @@ final class IdArchive {
     }
 
     /** A directory for each 2^32 positions keeps listings short. */
-    private String getKey(SealedName name) {
+    String getKey(SealedName name) {
         return "%s%08x/%s".formatted(keyPrefix, name.getLastPosition() >>> Integer.SIZE, name.text());
     }
 

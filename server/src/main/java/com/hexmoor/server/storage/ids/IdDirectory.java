@@ -97,6 +97,16 @@ final class IdDirectory {
         queue.changeDirectory(() -> disk.rename(getPath(name), getPath(newName)));
     }
 
+    /** Durably adds the synced file at sourcePath as name, from a task. */
+    void linkFile(String sourcePath, String name) {
+        queue.changeDirectory(() -> {
+            if (!disk.exists(getPath(name))) {
+                disk.link(sourcePath, getPath(name));
+            }
+        });
+        syncQueue.changeDirectory(() -> disk.syncDirectory(path));
+    }
+
     /** Deletes a file from a task. */
     void deleteFile(String name) {
         // The open handle moves the slow freeing of blocks out of the directory's lock.
@@ -179,7 +189,7 @@ final class IdDirectory {
         liveFiles.clear();
     }
 
-    private String getPath(String name) {
+    String getPath(String name) {
         return path + "/" + name;
     }
 

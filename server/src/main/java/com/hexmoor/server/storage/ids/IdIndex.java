@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.ArchivedIdFiles;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.wire.StalledIds;
 import java.util.List;
@@ -224,6 +225,11 @@ public final class IdIndex {
         return Stream.concat(directory.getConfirmedNames().stream(), sealedFiles.listSnapshotNames().stream())
                 .map(directory::openSnapshotFile)
                 .toList();
+    }
+
+    /** Returns null without an archive. */
+    public @Nullable ArchivedIdFiles getArchivedFiles() {
+        return archive == null ? null : new IdBackfill(directory, sealedFiles, archive, () -> view);
     }
 
     /**

@@ -52,6 +52,7 @@ final class SealedFiles {
     private Progress durableProgress = progress;
     private long manifestSealedPosition;
     private long durableSealedPosition;
+    private long retainedPosition = Long.MAX_VALUE;
     private boolean isRoundRunning;
     private long nextRoundNanos;
     private long nextDecayNanos;
@@ -117,6 +118,20 @@ final class SealedFiles {
                 .toList();
     }
 
+    /** Returns the local files that a snapshot omits and that end at or before throughPosition. */
+    List<String> listOmittedNames(long throughPosition) {
+        return archivedLocal.stream()
+                .takeWhile(name -> name.getLastPosition() <= throughPosition)
+                .filter(durableProgress::isArchived)
+                .map(SealedName::text)
+                .toList();
+    }
+
+    /** Keeps the files that end after position, even if their history is not local. */
+    void retainAfter(long position) {
+        retainedPosition = position;
+    }
+
     int getUnarchivedCount() {
         return waiting.size() + roundCounts.size();
     }
@@ -146,7 +161,7 @@ final class SealedFiles {
                 readCounts.replaceAll((_, count) -> count / 2);
                 readCounts.values().removeIf(count -> count == 0);
             }
-            startRound(archive, localHistoryPosition);
+            startRound(archive, Math.min(localHistoryPosition, retainedPosition));
         }
     }
 

@@ -56,6 +56,7 @@ final class ArchivingReplicas {
                     runtime,
                     0,
                     history,
+                    null,
                     new HistoryVolume(runtime),
                     new PeerLinks(runtime),
                     (_, _, file) -> file.appendRootBlock(new ByteWriter()));
