@@ -1,4 +1,9 @@
 package com.hexmoor.server.replica;
+import java.util.concurrent.locks.LockSupport;
+import static java.util.Objects.requireNonNullElse;
+import java.util.Collections;
+import java.util.stream.Stream;
+import com.hexmoor.server.engine.rules.IdKeys;
 
 import com.hexmoor.cli.bench.Population;
 import com.hexmoor.cli.bench.TransferGenerator;
@@ -32,7 +37,8 @@ import org.agrona.collections.LongArrayList;
  *
  * <p>Arguments: data directory, worker count, workload, ledger count, account count of all ledgers, operations per
  * slice, millions of transfers, and any settings as NAME=VALUE.
- * With one ledger there is no FX.
+ * With one ledger there is no FX. Two more NAME=VALUE arguments imitate a cluster: answer_delay_slices spreads the answers over
+ * that many later slices, out of order, and pause_micros is an untimed pause before each slice, in which the workers park.
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
@@ -46,7 +52,11 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter record = new ByteWriter();
     private final Slice slice = new Slice(LogCursor.START);
-    private final ResultStream reads = new ResultStream();
+    private final long pauseNanos;
+
+    /** The answers that accompany the next slices, in order. */
+    private final List<ResultStream> delayedAnswers;
+
     private final List<byte[]> slices = new ArrayList<>();
 
     /** The legs on other ledgers, as bit sets, of the operations in slices; indexed by position modulo its length. */
@@ -58,9 +68,13 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
 
     private long position;
 
-    private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations) {
+    private ReplicaBenchmark(BenchmarkRuntime runtime, int sliceOperations, int answerDelaySlices, long pauseNanos) {
         this.runtime = runtime;
         this.sliceOperations = sliceOperations;
+        this.pauseNanos = pauseNanos;
+        delayedAnswers = Stream.generate(ResultStream::new)
+                .limit(answerDelaySlices)
+                .collect(Collectors.toCollection(ArrayList::new));
         var replicaDirectory = new ReplicaDirectory(runtime.getDisk(), "USD");
         replica = new Replica(
                 runtime,
@@ -81,10 +95,12 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 .skip(7)
                 .map(argument -> argument.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        int answerDelaySlices = Integer.parseInt(requireNonNullElse(settings.remove("answer_delay_slices"), "1"));
+        long pauseNanos = 1000 * Long.parseLong(requireNonNullElse(settings.remove("pause_micros"), "0"));
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), Integer.parseInt(arguments[1]), settings);
         var population = new Population(
                 Workload.parseName(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
-        var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]));
+        var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]), answerDelaySlices, pauseNanos);
         benchmark.openAccounts(population);
         benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000);
         benchmark.replica.close();
@@ -93,7 +109,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
 
     @Override
     public void onPassed(long passedPosition, int participantIndex, long tightestRead) {
-        reads.addPassed(passedPosition, ResultStream.ALL_PARTICIPANTS, tightestRead);
+        selectAnswers(passedPosition).addPassed(passedPosition, ResultStream.ALL_PARTICIPANTS, tightestRead);
     }
 
     @Override
@@ -112,7 +128,11 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         for (long legs = remoteLegs[index]; legs != 0; legs &= legs - 1) {
             scratch.writeByte(Rank.FIRST_LEG + Long.numberOfTrailingZeros(legs)).writeSignedVarint(LegRead.PASSED);
         }
-        reads.addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
+        selectAnswers(readPosition).addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
+    }
+
+    private ResultStream selectAnswers(long answeredPosition) {
+        return delayedAnswers.get(Math.floorMod(IdKeys.mix(answeredPosition), delayedAnswers.size()));
     }
 
     private void openAccounts(Population population) {
@@ -194,8 +214,10 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 index < slices.size() || (replica.engine.getUndecidedCount() > 0 && totalNanos < ROUND_TIMEOUT_NANOS);
                 index++) {
             byte[] sliceBytes = slices.get(Math.min(index, slices.size() - 1));
-            reads.drainTo(scratch.clear());
+            delayedAnswers.getFirst().drainTo(scratch.clear());
+            Collections.rotate(delayedAnswers, -1);
             byte[] answers = scratch.toByteArray();
+            LockSupport.parkNanos(pauseNanos);
             long startNanos = System.nanoTime();
             var in = new ByteReader(sliceBytes);
             replica.inbox.addSlice(LogCursor.decode(in), LogCursor.decode(in), in.readSection(), true);
