@@ -1,4 +1,5 @@
 package com.hexmoor.server.graph;
+import org.agrona.BitUtil;
 
 import static com.hexmoor.server.graph.IdAllocator.NONE;
 
@@ -11,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The undecided amounts on a ledger's accounts. An account that has any carries a tag, the id of its record here.
  *
  * <p>A leg that has passed its check matters to later checks only through the bounds, so it is <i>unordered</i>: it is
- * added to the record's sums, and the balance stays in the store. The account gets an {@link AccountQueue}, which then
- * holds the balance, only for what needs an order. Unordered legs count as preceding all of a queue's entries.
+ * added to the record's sums. The account gets an {@link AccountQueue}, which then holds the balance, only for what needs
+ * an order. Unordered legs count as preceding all of a queue's entries.
+ *
+ * <p>An account has left the cache by the time that its leg commits, so a commit does not visit it: the store's balance
+ * already includes the unordered legs, and the account keeps its tag, which is then <i>stale</i>.
  */
 public final class PendingSums extends Padded {
-    /** The accounts' balances and tags.  */
+    /** The accounts' balances. */
     public interface Store {
         long getBalance(long account);
 
@@ -23,8 +27,6 @@ public final class PendingSums extends Padded {
         void findSlots(long[] accounts, long[] slots, int count);
 
         void addToBalance(long slot, long amount);
-
-        void clearTag(long slot);
     }
 
     // A record. Record NONE stays 0, so that evaluation needs no branch on the tag.
@@ -34,7 +36,9 @@ public final class PendingSums extends Padded {
     /** The queue's id in the high half, and the number of unordered legs in the low half. */
     private static final int STATE = 2;
 
+    /** The complement of the account's number, or 0 in an unused record. */
     private static final int ACCOUNT = 3;
+
     private static final int STRIDE = 4;
 
     /** With amounts of at most Bounds.WIDTH_UNIT, this keeps the sums below 2^61. */
@@ -47,6 +51,12 @@ public final class PendingSums extends Padded {
     private final IdAllocator tags = new IdAllocator();
     private final long[] accounts = new long[PREFETCH_RUN];
     private final long[] slots = new long[PREFETCH_RUN];
+    private final long[] amounts = new long[PREFETCH_RUN];
+
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
+    /** Its length is a power of two. */
     private long[] records = new long[16 * STRIDE];
 
     /** The legs that resolveDecidedLegs will resolve, each as its amount and then (tag << 1 | 1 if committed). */
@@ -64,10 +74,18 @@ public final class PendingSums extends Padded {
     public int createTag(long account) {
         int tag = tags.allocateId();
         if (tag * STRIDE >= records.length) {
-            records = Arrays.copyOf(records, 2 * tag * STRIDE);
+            records = Arrays.copyOf(records, 2 * Integer.highestOneBit(tag) * STRIDE);
         }
-        records[tag * STRIDE + ACCOUNT] = account;
+        records[tag * STRIDE + ACCOUNT] = ~account;
         return tag;
+    }
+
+    /** Returns the current tag of account, or 0 if storedTag is stale. Every other method needs a current tag. */
+    public int resolveTag(int storedTag, long account) {
+        int offset = storedTag * STRIDE & (records.length - 1);
+        long difference = records[offset + ACCOUNT] ^ ~account;
+        // A branch would be unpredictable.
+        return offset / STRIDE & ~(int) ((difference | -difference) >> 63);
     }
 
     /** Returns the queue that holds the balance of the account with tag, which may be 0. */
@@ -81,7 +99,7 @@ public final class PendingSums extends Padded {
         AccountQueue queue = findQueue(tag);
         if (queue == null) {
             int offset = tag * STRIDE;
-            queue = pool.takeQueue(records[offset + ACCOUNT], balance);
+            queue = pool.takeQueue(getAccount(tag), balance - getUnorderedSum(tag));
             queue.tag = tag;
             queue.unorderedCount = (int) records[offset + STATE];
             queue.addSums(records[offset + DEBITS], records[offset + CREDITS], queue.unorderedCount);
@@ -90,15 +108,14 @@ public final class PendingSums extends Padded {
         return queue;
     }
 
-    /** Recycles an empty queue, whose balance the caller stores, and returns the account's tag from now on. */
-    public int releaseQueue(AccountQueue queue) {
+    /** Recycles an empty queue, and returns the balance that the caller must store. */
+    public long releaseQueue(AccountQueue queue) {
         pool.releaseQueue(queue);
         records[queue.tag * STRIDE + STATE] = queue.unorderedCount;
-        if (queue.unorderedCount > 0) {
-            return queue.tag;
+        if (queue.unorderedCount == 0) {
+            releaseTag(queue.tag);
         }
-        tags.releaseId(queue.tag);
-        return NONE;
+        return queue.getBalance() + getUnorderedSum(queue.tag);
     }
 
     /** Evaluates a check after all undecided amounts of the account with tag. */
@@ -107,8 +124,8 @@ public final class PendingSums extends Padded {
         if (queue != null) {
             return queue.evaluate(minimum, maximum, code);
         }
-        long high = balance + records[tag * STRIDE + CREDITS];
-        long low = balance + records[tag * STRIDE + DEBITS];
+        long high = balance - records[tag * STRIDE + DEBITS];
+        long low = balance - records[tag * STRIDE + CREDITS];
         if (pool.exactOnly && low != high) {
             return LegRead.UNSETTLED;
         }
@@ -118,7 +135,7 @@ public final class PendingSums extends Padded {
                 : LegRead.evaluate(Long.MIN_VALUE, Long.MAX_VALUE, minimum, maximum, code);
     }
 
-    /** Adds the amount of a leg that passed its check, and returns its handle for the graph. */
+    /** Adds a leg that passed its check, and returns its handle for the graph. The caller then adds amount to the store. */
     public int addPassedLeg(int tag, long balance, long position, int rank, long amount) {
         long state = records[tag * STRIDE + STATE];
         if (state >= MAX_UNORDERED_COUNT || !isSummable(amount)) {
@@ -135,7 +152,7 @@ public final class PendingSums extends Padded {
 
     void trimSpare(long maxSpareBytes) {
         if ((records.length - 3L * STRIDE * tags.getUsedCount()) * Long.BYTES > maxSpareBytes) {
-            records = Arrays.copyOf(records, Math.min(records.length, STRIDE * tags.compactRing()));
+            records = Arrays.copyOf(records, Math.min(records.length, STRIDE * BitUtil.findNextPositivePowerOfTwo(tags.compactRing())));
         }
         if (decidedCount == 0 && (long) decidedLegs.length * Long.BYTES > maxSpareBytes) {
             decidedLegs = new long[32];
@@ -146,14 +163,14 @@ public final class PendingSums extends Padded {
     public void visitAccounts(LongConsumer visitor) {
         for (int offset = 0; offset < records.length; offset += STRIDE) {
             if (records[offset + STATE] != 0) {
-                visitor.accept(records[offset + ACCOUNT]);
+                visitor.accept(~records[offset + ACCOUNT]);
             }
         }
     }
 
     /** Turns an unordered leg into the first entry of its account's queue, and returns the entry's handle. */
     int orderLeg(int tag, long position, int rank, long amount) {
-        AccountQueue queue = getOrCreateQueue(tag, store.getBalance(records[tag * STRIDE + ACCOUNT]));
+        AccountQueue queue = getOrCreateQueue(tag, store.getBalance(getAccount(tag)));
         subtractLeg(tag, amount);
         return queue.prependUnordered(position, amount, rank);
     }
@@ -175,15 +192,7 @@ public final class PendingSums extends Padded {
 
     void resolveDecidedLegs() {
         for (int start = 0; start < decidedCount; start += PREFETCH_RUN) {
-            int count = Math.min(decidedCount - start, PREFETCH_RUN);
-            for (int item = 0; item < count; item++) {
-                accounts[item] = records[((int) decidedLegs[2 * (start + item) + 1] >>> 1) * STRIDE + ACCOUNT];
-            }
-            findSlots(accounts, count);
-            for (int item = 0; item < count; item++) {
-                int packed = (int) decidedLegs[2 * (start + item) + 1];
-                resolveLeg(packed >>> 1, slots[item], decidedLegs[2 * (start + item)], (packed & 1) != 0);
-            }
+            resolveLegs(start, Math.min(decidedCount, start + PREFETCH_RUN));
         }
         decidedCount = 0;
     }
@@ -198,19 +207,45 @@ public final class PendingSums extends Padded {
         return NONE;
     }
 
-    private void resolveLeg(int tag, long slot, long amount, boolean committed) {
-        long state = subtractLeg(tag, amount);
-        if (state >>> 32 != NONE) {
-            pool.getQueue(getQueueId(tag)).resolveUnordered(amount, committed);
-            return;
+    private void resolveLegs(int start, int limit) {
+        long sum = 0;
+        for (int item = start; item < limit; item++) {
+            sum += records[((int) decidedLegs[2 * item + 1] >>> 1) * STRIDE + STATE];
         }
-        if (committed) {
-            store.addToBalance(slot, amount);
+        prefetchSum = sum;
+        int rejectedCount = 0;
+        for (int item = start; item < limit; item++) {
+            long amount = decidedLegs[2 * item];
+            int tag = (int) decidedLegs[2 * item + 1] >>> 1;
+            boolean committed = (decidedLegs[2 * item + 1] & 1) != 0;
+            long state = subtractLeg(tag, amount);
+            if (state >>> 32 != NONE) {
+                pool.getQueue(getQueueId(tag)).resolveUnordered(amount, committed);
+            } else if (!committed) {
+                accounts[rejectedCount] = getAccount(tag);
+                amounts[rejectedCount++] = amount;
+            }
+            if (state == 0) {
+                releaseTag(tag);
+            }
         }
-        if (state == 0) {
-            store.clearTag(slot);
-            tags.releaseId(tag);
+        findSlots(accounts, rejectedCount);
+        for (int item = 0; item < rejectedCount; item++) {
+            store.addToBalance(slots[item], -amounts[item]);
         }
+    }
+
+    private void releaseTag(int tag) {
+        records[tag * STRIDE + ACCOUNT] = 0;
+        tags.releaseId(tag);
+    }
+
+    private long getAccount(int tag) {
+        return ~records[tag * STRIDE + ACCOUNT];
+    }
+
+    private long getUnorderedSum(int tag) {
+        return records[tag * STRIDE + CREDITS] + records[tag * STRIDE + DEBITS];
     }
 
     /** Returns the record's new state. */

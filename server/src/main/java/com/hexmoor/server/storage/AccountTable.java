@@ -164,9 +164,14 @@ public final class AccountTable extends Padded {
     }
 
     public void addToBalance(long slot, long amount) {
+        addToBalanceAndSetTag(slot, amount, getTag(slot));
+    }
+
+    public void addToBalanceAndSetTag(long slot, long amount, int tag) {
         long[] records = getRecords(slot);
         int offset = (int) slot;
         prepareWrite(records, offset);
+        storeTag(records, offset, tag);
         stateHash += amount * getBalanceWeight(records[offset + KEY]);
         records[offset + BALANCE] += amount;
     }
@@ -188,12 +193,14 @@ public final class AccountTable extends Padded {
 
     /** Sets a transient 24-bit tag, which is neither hashed nor a modification. */
     public void setTag(long slot, int tag) {
+        storeTag(getRecords(slot), (int) slot, tag);
+    }
+
+    private static void storeTag(long[] records, int offset, int tag) {
         if ((tag & ~TAG_MASK) != 0) {
             throw new IllegalArgumentException("tag=" + tag + " exceeds 24 bits");
         }
-        long[] records = getRecords(slot);
-        int offset = (int) slot + METADATA;
-        records[offset] = (records[offset] & ~(long) TAG_MASK) | tag;
+        records[offset + METADATA] = (records[offset + METADATA] & ~(long) TAG_MASK) | tag;
     }
 
     public int getAccountCount() {

@@ -33,7 +33,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     void passedLegsWidenTheBoundsWithoutAQueue() {
         addPassedTransfer(1, 0, -60);
         addPassedTransfer(2, 0, 30);
-        assertThat(sums.findQueue(tags[0])).isNull();
+        assertThat(sums.findQueue(getTag(0))).isNull();
         assertThat(evaluateDebit(0, 40)).isNotNegative();
         assertThat(evaluateDebit(0, 41)).isEqualTo(LegRead.UNSETTLED);
         assertThat(evaluateDebit(0, 130)).isEqualTo(LegRead.UNSETTLED);
@@ -42,7 +42,20 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
         decideTransfer(2, false);
         decideTransfer(1, true);
         assertThat(balances).containsExactly(40, 100);
-        assertThat(tags).containsOnly(0);
+        assertThat(List.of(getTag(0), getTag(1))).containsOnly(0);
+    }
+
+    @Test
+    void staleTagDoesNotNameTheSumsOfTheAccountThatReusesIt() {
+        addPassedTransfer(1, 0, -60);
+        decideTransfer(1, true);
+        long position = 2;
+        for (addPassedTransfer(position, 1, -1); tags[1] != tags[0]; addPassedTransfer(++position, 1, -1)) {
+            decideTransfer(position, false);
+        }
+        assertThat(evaluateDebit(0, 40)).isNotNegative();
+        assertThat(LegRead.isFailure(evaluateDebit(0, 41))).isTrue();
+        assertThat(evaluateDebit(1, 100)).isEqualTo(LegRead.UNSETTLED);
     }
 
     @Test
@@ -55,13 +68,13 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     @Test
     void amountTooLargeForTheSumsGetsAnEntry() {
         addPassedTransfer(1, 0, Bounds.WIDTH_UNIT);
-        assertThat(sums.findQueue(tags[0])).isNull();
+        assertThat(sums.findQueue(getTag(0))).isNull();
         addPassedTransfer(2, 0, Bounds.WIDTH_UNIT + 1);
-        assertThat(sums.findQueue(tags[0]).entryCount).isEqualTo(1);
+        assertThat(sums.findQueue(getTag(0)).entryCount).isEqualTo(1);
         decideTransfer(2, true);
         decideTransfer(1, true);
         assertThat(balances[0]).isEqualTo(101 + 2 * Bounds.WIDTH_UNIT);
-        assertThat(tags).containsOnly(0);
+        assertThat(List.of(getTag(0), getTag(1))).containsOnly(0);
     }
 
     @Test
@@ -87,7 +100,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
 
         addRemoteRead(decision, Rank.FIRST_LEG + 1, LegRead.encodeFailure(Outcome.ACCOUNT_FROZEN));
         assertThat(outcomes).isEmpty();
-        assertThat(tags).containsOnly(0);
+        assertThat(List.of(getTag(0), getTag(1))).containsOnly(0);
 
         addRemoteRead(decision, 1, LegRead.PASSED);
         assertThat(outcomes).isEqualTo(Map.of(1L, Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 1)));
@@ -128,7 +141,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
             decideTransfer(position, true);
         }
         assertThat(balances).containsExactly(100 + 9L * backlogCount, 100L + backlogCount);
-        assertThat(tags).containsOnly(0);
+        assertThat(List.of(getTag(0), getTag(1))).containsOnly(0);
     }
 
     @Override
@@ -138,8 +151,7 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
 
     @Override
     public void onEmpty(AccountQueue queue) {
-        balances[(int) queue.getAccount()] = queue.getBalance();
-        tags[(int) queue.getAccount()] = sums.releaseQueue(queue);
+        balances[(int) queue.getAccount()] = sums.releaseQueue(queue);
     }
 
     @Override
@@ -157,13 +169,12 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
         balances[(int) slot] += amount;
     }
 
-    @Override
-    public void clearTag(long slot) {
-        tags[(int) slot] = 0;
+    private int getTag(int account) {
+        return sums.resolveTag(tags[account], account);
     }
 
     private int getOrCreateTag(int account) {
-        if (tags[account] == 0) {
+        if (getTag(account) == 0) {
             tags[account] = sums.createTag(account);
         }
         return tags[account];
@@ -174,11 +185,12 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     }
 
     private long evaluateDebit(int account, long amount) {
-        return sums.evaluate(tags[account], balances[account], amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
+        return sums.evaluate(getTag(account), balances[account], amount, Long.MAX_VALUE, Outcome.INSUFFICIENT_FUNDS);
     }
 
     private void addPassedTransfer(long position, int account, long amount) {
         int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, Rank.FIRST_LEG, amount);
+        balances[account] += amount;
         graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS);
         graph.addPassedCheck(Rank.FIRST_LEG, handle, amount);
     }

@@ -1,4 +1,5 @@
 package com.hexmoor.testing.benchmark;
+import java.util.stream.IntStream;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.AccountQueue;
@@ -65,8 +66,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     @Override
     public void onEmpty(AccountQueue queue) {
-        records[2 * (int) queue.getAccount()] = queue.getBalance();
-        records[2 * (int) queue.getAccount() + 1] = sums.releaseQueue(queue);
+        records[2 * (int) queue.getAccount()] = sums.releaseQueue(queue);
     }
 
     @Override
@@ -89,11 +89,6 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         records[2 * (int) slot] += amount;
     }
 
-    @Override
-    public void clearTag(long slot) {
-        records[2 * (int) slot + 1] = 0;
-    }
-
     private void measure(String name, int batchSize) {
         var random = new SplittableRandom(1);
         int[] payers = random.ints(batchSize, 0, records.length / 2).toArray();
@@ -111,7 +106,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
             batchNanos[batch] = System.nanoTime() - startNanos;
             executeSerially(payers, amounts, expectedRecords);
         }
-        if (!Arrays.equals(records, expectedRecords)) {
+        if (IntStream.range(0, records.length / 2).anyMatch(account -> records[2 * account] != expectedRecords[2 * account])) {
             throw new IllegalStateException("the balances differ from those of serial execution");
         }
         if (decidedCount != position) {
@@ -165,11 +160,21 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         return records[2 * account];
     }
 
+    private int getTag(int account) {
+        return sums.resolveTag((int) records[2 * account + 1], account);
+    }
+
+    private int addAmount(int account, int rank, long amount) {
+        int handle = sums.addPassedLeg(getOrCreateTag(account), records[2 * account], position, rank, amount);
+        records[2 * account] += amount;
+        return handle;
+    }
+
     private int getOrCreateTag(int account) {
-        if (records[2 * account + 1] == 0) {
+        if (getTag(account) == 0) {
             records[2 * account + 1] = sums.createTag(account);
         }
-        return (int) records[2 * account + 1];
+        return getTag(account);
     }
 
     private void addTransfer(int payer, int payee, long amount) {
@@ -191,7 +196,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private long evaluateLeg(int account, long amount) {
         return sums.evaluate(
-                (int) records[2 * account + 1],
+                getTag(account),
                 records[2 * account],
                 getMinimum(amount),
                 getMaximum(amount),
@@ -199,7 +204,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
     }
 
     private void addPassedLeg(int account, int rank, long amount) {
-        int handle = sums.addPassedLeg(getOrCreateTag(account), records[2 * account], position, rank, amount);
+        int handle = addAmount(account, rank, amount);
         graph.addPassedCheck(rank, handle, amount);
     }
 
@@ -211,7 +216,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
             return;
         }
         if (read >= 0) {
-            int handle = sums.addPassedLeg(getOrCreateTag(account), records[2 * account], position, rank, amount);
+            int handle = addAmount(account, rank, amount);
             graph.attachCheck(decision, rank, handle, amount);
         }
         graph.addOwnRead(decision, rank, read);

@@ -37,7 +37,7 @@ public final class PlanRunner extends Padded {
 
     /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan) {
-        accounts.findSlots(plan.checks.accounts, plan.checks.slots, plan.getCheckStart(plan.operationCount));
+        accounts.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         long committedHash = 0;
         int committedCount = 0;
         for (int operation = 0; operation < plan.operationCount; operation++) {

@@ -23,14 +23,18 @@ import org.agrona.collections.LongArrayList;
 /**
  * A ledger's accounts. It evaluates checks on them, and applies the effects.
  *
- * <p>An account's tag in the table names its {@link PendingSums}. While it has a queue, the queue holds its balance. Its limit and state stay in the table, as
- * {@link TermsStore} describes.
+ * <p>An account's tag in the table names its {@link PendingSums}, which says what its balance in the table means. Its limit
+ * and state stay in the table, as {@link TermsStore} describes.
  */
 public final class Accounts extends Padded implements QueuePool.Owner, PendingSums.Store, TermsStore {
     public final AccountTable table;
     public final QueuePool queues;
     final PendingSums sums;
     public final Scheduling scheduling;
+
+
+    /** Keeps the prefetching loads from being optimized away. */
+    int prefetchSum;
 
     private final BalanceCheck rule = new BalanceCheck();
 
@@ -63,7 +67,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         return table.getAccountCount();
     }
 
-    /** Returns the hash of the table, which is the hash of the accounts when none has a tag. */
+    /** Returns the hash of the table, which is the hash of the accounts when no operation is undecided. */
     public long getHash() {
         return table.getHash();
     }
@@ -93,6 +97,16 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         table.markCheckpointed();
     }
 
+    /** Sets the slots of the first count checks, and loads what evaluating them needs into the cache. */
+    public void prepareChecks(PlanChecks checks, int count) {
+        findSlots(checks.accounts, checks.slots, count);
+        int sum = 0;
+        for (int check = 0; check < count; check++) {
+            sum += getTag(checks.accounts[check], Math.max(0, checks.slots[check]));
+        }
+        prefetchSum = sum;
+    }
+
     /** Sets and returns check's read as of the last executed operation. Changes no account. */
     public long evaluate(PlanChecks checks, int check) {
         long slot = checks.slots[check];
@@ -100,7 +114,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         long read;
         if (kind == PlanChecks.LEG && slot >= 0 && table.getState(slot) == Operation.STATE_OPEN) {
             rule.setForLegOnOpenAccount(table.getOverdraftLimit(slot), checks.amounts[check]);
-            read = evaluateRule(slot);
+            read = evaluateRule(checks.accounts[check], slot);
         } else {
             read = evaluateUncommon(checks, check);
         }
@@ -115,9 +129,11 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
             return;
         }
         long slot = checks.slots[check];
-        AccountQueue queue = sums.findQueue(table.getTag(slot));
+        int tag = getTag(checks.accounts[check], slot);
+        AccountQueue queue = sums.findQueue(tag);
         if (queue == null) {
-            table.addToBalance(slot, checks.amounts[check]);
+            // Dropping a stale tag spares the account's next check a cache miss.
+            table.addToBalanceAndSetTag(slot, checks.amounts[check], tag);
         } else {
             queue.addCommitted(checks.amounts[check]);
         }
@@ -127,14 +143,13 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     public void addPassedCheck(PlanChecks checks, int check, long position) {
         long slot = checks.slots[check];
         long amount = checks.amounts[check];
-        checks.handles[check] = amount == 0
-                ? PlanChecks.NO_HANDLE
-                : sums.addPassedLeg(
-                        getOrCreateTag(checks.accounts[check], slot),
-                        table.getBalance(slot),
-                        position,
-                        checks.getRank(check),
-                        amount);
+        if (amount == 0) {
+            checks.handles[check] = PlanChecks.NO_HANDLE;
+            return;
+        }
+        int tag = getOrCreateTag(checks.accounts[check], slot);
+        checks.handles[check] = sums.addPassedLeg(tag, table.getBalance(slot), position, checks.getRank(check), amount);
+        table.addToBalanceAndSetTag(slot, amount, tag);
     }
 
     /**
@@ -165,7 +180,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         long slot = table.find(account);
         if (slot < 0) {
             observer.onBalance(token, account, 0, 0, ResultStream.STATE_NOT_FOUND);
-        } else if (table.getTag(slot) == 0) {
+        } else if (getTag(account, slot) == 0) {
             observer.onBalance(
                     token, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
         } else {
@@ -176,13 +191,13 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
 
     public int countWaitingReads(long account) {
         long slot = table.find(account);
-        AccountQueue queue = slot < 0 ? null : sums.findQueue(table.getTag(slot));
+        AccountQueue queue = slot < 0 ? null : sums.findQueue(getTag(account, slot));
         return queue == null ? 0 : queue.getObserverCount();
     }
 
     /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
     public AccountQueue restoreQueue(long account) {
-        return sums.getOrCreateQueue(getOrCreateTag(account, table.find(account)), 0);
+        return getOrCreateQueue(account, table.find(account), 0);
     }
 
     @Override
@@ -201,15 +216,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     }
 
     @Override
-    public void clearTag(long slot) {
-        table.setTag(slot, 0);
-    }
-
-    @Override
     public void onEmpty(AccountQueue queue) {
-        long slot = table.find(queue.getAccount());
-        table.setBalance(slot, queue.getBalance());
-        table.setTag(slot, sums.releaseQueue(queue));
+        table.setBalance(table.find(queue.getAccount()), sums.releaseQueue(queue));
     }
 
     @Override
@@ -251,11 +259,11 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
             return LegRead.encodeFailure(Outcome.ACCOUNT_NOT_FOUND);
         }
         loadRule(checks, check);
-        return evaluateRule(slot);
+        return evaluateRule(checks.accounts[check], slot);
     }
 
-    private long evaluateRule(long slot) {
-        return sums.evaluate(table.getTag(slot), table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
+    private long evaluateRule(long account, long slot) {
+        return sums.evaluate(getTag(account, slot), table.getBalance(slot), rule.minimum, rule.maximum, rule.code);
     }
 
     private void appendUnsettled(PlanChecks checks, int check, long position, long amount) {
@@ -293,17 +301,24 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         }
     }
 
+    private int getTag(long account, long slot) {
+        return sums.resolveTag(table.getTag( slot), account);
+    }
+
+    /** The caller stores the tag. */
     private int getOrCreateTag(long account, long slot) {
-        int tag = table.getTag(slot);
-        if (tag == 0) {
-            tag = sums.createTag(account);
-            table.setTag(slot, tag);
-        }
-        return tag;
+        int tag = getTag(account, slot);
+        return tag == 0 ? sums.createTag(account) : tag;
     }
 
     private AccountQueue getOrCreateQueue(long account, long slot) {
-        return sums.getOrCreateQueue(getOrCreateTag(account, slot), table.getBalance(slot));
+        return getOrCreateQueue(account, slot, table.getBalance(slot));
+    }
+
+    private AccountQueue getOrCreateQueue(long account, long slot, long balance) {
+        int tag = getOrCreateTag(account, slot);
+        table.setTag(slot, tag);
+        return sums.getOrCreateQueue(tag, balance);
     }
 
     /** Sets rule to a check of an existing account. */
