@@ -27,19 +27,13 @@ public final class DependencyGraph {
     /** Older operations than this many have their legs ordered by a search, so that no search visits them again. */
     private static final int MAX_SEARCHED_OPERATIONS = 16_384;
 
-    /** What {@link #decidePassedOperation} did. */
-    public enum PassedResult {
-        /** The operation is unknown, or has a {@link Decision}. */
-        NOT_DECIDED,
-        DECIDED,
-        /** It was decided and had an entry in a queue, so a published chain may name it. */
-        DECIDED_IN_QUEUE
-    }
-
     /** Receives the graph's results. */
     public interface Listener {
         /** decision is recycled when this returns. */
         void onDecided(Decision decision, int outcome);
+
+        /** Reports {@link #decidePassedOperation}. A published chain may name an operation that had entries. */
+        default void onPassedDecided(long position, long historySlot, int outcome, boolean hadEntries) {}
 
         /** The update at position has committed, and is about to change account. */
         default void onUpdateCommitted(long position, long account) {}
@@ -109,8 +103,8 @@ public final class DependencyGraph {
      * Adds an operation on several ledgers whose id check, at idRank, and other own checks all passed. The caller
      * publishes that, and adds each of the other checks by {@link #addPassedCheck}.
      */
-    public void addPassedOperation(long position, long repairNanos, int shape, int idRank, long packedParticipants) {
-        log.appendPassed(position, repairNanos, packedParticipants, shape << Byte.SIZE | idRank);
+    public void addPassedOperation(long position, long repairNanos, int shape, int idRank, long packedParticipants, long historySlot) {
+        log.appendPassed(position, repairNanos, packedParticipants, shape << Byte.SIZE | idRank, historySlot);
     }
 
     /** handle is from {@link PendingSums#addPassedLeg}, or 0 for a check without an amount. */
@@ -118,15 +112,21 @@ public final class DependencyGraph {
         log.appendCheck(rank, handle, amount);
     }
 
-    /** Decides an operation from {@link #addPassedOperation} without calling the listener. */
-    public PassedResult decidePassedOperation(long position, boolean committed) {
+    /** Loads what deciding the operations at the first count positions needs into the cache. */
+    public void prefetchOperations(long[] positions, int count) {
+        pool.prefetchSum += log.prefetchOperations(positions, count);
+    }
+
+    /** Decides an operation from {@link #addPassedOperation}. Returns false if it is unknown or has a {@link Decision}. */
+    public boolean decidePassedOperation(long position, int outcome) {
         int index = log.findOperation(position);
         if (index == NONE || log.getDecisionId(index) != NONE) {
-            return PassedResult.NOT_DECIDED;
+            return false;
         }
-        boolean hadEntries = decideLoggedChecks(index, committed);
+        boolean hadEntries = decideLoggedChecks(index, outcome == Outcome.COMMITTED);
         log.removeOperation(index);
-        return hadEntries ? PassedResult.DECIDED_IN_QUEUE : PassedResult.DECIDED;
+        listener.onPassedDecided(position, log.getHistorySlot(index), outcome, hadEntries);
+        return true;
     }
 
     /** Makes an entry, by the handle that its queue returned, part of decision. */

@@ -9,8 +9,7 @@ import java.util.Arrays;
  * operation only clears its position, and a full log is compacted, so all memory is written sequentially. An index is
  * valid until the next append of an operation or {@link #compactIfSparse}.
  *
- * <p>Results mostly arrive in the log's order, so a search first tries the last operation found and its successor.
- * Operations are hashed only when that fails.
+ * <p>A search first tries the last operation found and its successor. Operations are hashed in bulk, when that fails.
  */
 final class OperationLog {
     // An operation's fields.
@@ -24,7 +23,8 @@ final class OperationLog {
 
     private static final int REPAIR_NANOS = 3;
     private static final int PARTICIPANTS = 4;
-    private static final int STRIDE = 5;
+    private static final int HISTORY_SLOT = 5;
+    private static final int STRIDE = 6;
 
     private static final int MIN_CAPACITY = 16;
     private static final int MIN_SPARSE_COUNT = 256;
@@ -37,6 +37,8 @@ final class OperationLog {
 
     /** The operations' passed checks in the same order, each as its amount and then (handle << 8 | rank). */
     private long[] checks = new long[2 * MIN_CAPACITY];
+
+    private int[] prefetchIndexes = {};
 
     // Index NONE is never used.
     private int firstIndex = 1;
@@ -88,10 +90,39 @@ final class OperationLog {
         return hasOperationAt(lastFoundIndex, position) ? lastFoundIndex : findByHash(position);
     }
 
-    private int findByHash(long position) {
+    /**
+     * Loads the operations at the first count positions, and their checks. Each step of a search depends on the one before,
+     * so each has a loop in which the cache misses overlap. The caller must consume the result.
+     */
+    long prefetchOperations(long[] positions, int count) {
+        hashNewOperations();
+        if (prefetchIndexes.length < count) {
+            prefetchIndexes = new int[positions.length];
+        }
+        int[] indexes = prefetchIndexes;
+        for (int item = 0; item < count; item++) {
+            indexes[item] = buckets[getBucket(positions[item])];
+        }
+        long sum = 0;
+        for (int item = 0; item < count; item++) {
+            sum += getPosition(indexes[item]) + getCheckLimit(indexes[item]);
+            indexes[item] = getFirstCheck(indexes[item]);
+        }
+        for (int item = 0; item < count; item++) {
+            int offset = Math.min(2 * indexes[item], checks.length - 4);
+            sum += checks[offset] + checks[offset + 3];
+        }
+        return sum;
+    }
+
+    private void hashNewOperations() {
         for (; firstUnhashedIndex < limitIndex; firstUnhashedIndex++) {
             addToBucket(firstUnhashedIndex);
         }
+    }
+
+    private int findByHash(long position) {
+        hashNewOperations();
         int index = buckets[getBucket(position)];
         while (index != NONE && getPosition(index) != position) {
             index = (int) operations[index * STRIDE + LINKS];
@@ -119,11 +150,12 @@ final class OperationLog {
     }
 
     /** Appends an operation that has no decision, with what one would need. */
-    void appendPassed(long position, long repairNanos, long packedParticipants, int shape) {
+    void appendPassed(long position, long repairNanos, long packedParticipants, int shape, long historySlot) {
         int offset = appendOperation(position, (long) shape << 32) * STRIDE;
         operations[offset + PARTICIPANTS] = packedParticipants;
 
         operations[offset + REPAIR_NANOS] = repairNanos;
+        operations[offset + HISTORY_SLOT] = historySlot;
     }
 
     boolean hasOperationAt(int index, long position) {
@@ -176,6 +208,10 @@ final class OperationLog {
 
     long getPackedParticipants(int index) {
         return operations[index * STRIDE + PARTICIPANTS];
+    }
+
+    long getHistorySlot(int index) {
+        return operations[index * STRIDE + HISTORY_SLOT];
     }
 
     int getShape(int index) {

@@ -191,13 +191,12 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     private void addPassedTransfer(long position, int account, long amount) {
         int handle = sums.addPassedLeg(getOrCreateTag(account), balances[account], position, Rank.FIRST_LEG, amount);
         balances[account] += amount;
-        graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS);
+        graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS, 0);
         graph.addPassedCheck(Rank.FIRST_LEG, handle, amount);
     }
 
     private void decideTransfer(long position, boolean committed) {
-        assertThat(graph.decidePassedOperation(position, committed))
-                .isNotEqualTo(DependencyGraph.PassedResult.NOT_DECIDED);
+        assertThat(graph.decidePassedOperation(position, committed ? Outcome.COMMITTED : Outcome.EXPIRED)).isTrue();
         graph.drain();
     }
 

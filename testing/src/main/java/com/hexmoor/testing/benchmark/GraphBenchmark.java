@@ -142,7 +142,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private void addRemoteReads(long firstPosition, long limitPosition) {
         for (long readPosition = firstPosition; readPosition < limitPosition; readPosition++) {
-            if (graph.decidePassedOperation(readPosition, true) != DependencyGraph.PassedResult.NOT_DECIDED) {
+            if (graph.decidePassedOperation(readPosition, Outcome.COMMITTED)) {
                 decidedCount++;
                 committedCount++;
                 continue;
@@ -182,7 +182,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
         long creditRead = evaluateLeg(payee, amount);
         position++;
         if ((debitRead | creditRead) >= 0) {
-            graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS);
+            graph.addPassedOperation(position, 0, SHAPE, 0, PARTICIPANTS, 0);
             addPassedLeg(payer, Rank.FIRST_LEG, -amount);
             addPassedLeg(payee, Rank.FIRST_LEG + 1, amount);
             return;

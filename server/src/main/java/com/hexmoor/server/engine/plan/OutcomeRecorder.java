@@ -18,7 +18,7 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     private final History history;
     private final Accounts accounts;
     private long decidedCount;
-    /** Positions above outcomes that {@link #storeDeferredOutcomes} has yet to store in the history. */
+    /** What {@link #storeDeferredOutcomes} has yet to store: pairs of a position above its outcome, and a slot. */
     private long[] deferredOutcomes = new long[256];
 
     private int deferredCount;
@@ -41,6 +41,22 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
         }
     }
 
+    /** Leaves the history to {@link #storeDeferredOutcomes}. */
+    @Override
+    public void onPassedDecided(long position, long historySlot, int outcome, boolean hadEntries) {
+        int offset = 2 * deferredCount++;
+        if (offset == deferredOutcomes.length) {
+            deferredOutcomes = Arrays.copyOf(deferredOutcomes, 2 * offset);
+        }
+        deferredOutcomes[offset] = position << Outcome.TOTAL_BITS | outcome;
+        deferredOutcomes[offset + 1] = historySlot;
+        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
+        // The relays know this outcome, unless a chain has kept the operation beyond their windows.
+        if (hadEntries) {
+            results.addOutcome(position, outcome, 0, 0);
+        }
+    }
+
     @Override
     public void onUpdateCommitted(long position, long account) {
         history.setPreviousTermsAt(position, accounts.getTerms(account).encode());
@@ -54,8 +70,8 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     /** A loop of its own overlaps the stores' cache misses. Other threads may only write new records meanwhile. */
     public void storeDeferredOutcomes() {
         for (int item = 0; item < deferredCount; item++) {
-            long packed = deferredOutcomes[item];
-            history.setOutcomeAt(packed >>> Outcome.TOTAL_BITS, (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
+            long packed = deferredOutcomes[2 * item];
+            history.setOutcomeAt(packed >>> Outcome.TOTAL_BITS, deferredOutcomes[2 * item + 1], (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
         }
         deferredCount = 0;
     }
@@ -63,15 +79,6 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     void recordOutcome(long position, int outcome) {
         history.setOutcomeAt(position, outcome);
         recordStoredOutcome(position, outcome);
-    }
-
-    /** Like {@link #recordOutcome}, but publishes nothing, and leaves the history to {@link #storeDeferredOutcomes}. */
-    void recordDeferredOutcome(long position, int outcome) {
-        if (deferredCount == deferredOutcomes.length) {
-            deferredOutcomes = Arrays.copyOf(deferredOutcomes, 2 * deferredCount);
-        }
-        deferredOutcomes[deferredCount++] = position << Outcome.TOTAL_BITS | outcome;
-        countOutcomes(position, OutcomeHash.hashOutcome(position, outcome), 1);
     }
 
     /** Like {@link #recordOutcome}, for an outcome that is already in the history. */

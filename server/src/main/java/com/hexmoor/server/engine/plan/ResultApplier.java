@@ -12,6 +12,8 @@ import com.hexmoor.server.wire.ResultStream;
 
 /** Adds what was found elsewhere to the undecided operations: other replicas' reads and outcomes, and id checks. */
 public final class ResultApplier implements ResultStream.Handler, IdCheckListener {
+    private static final int MAX_BUFFERED_RESULTS = 128;
+
     private final DependencyGraph graph;
     private final OutcomeRecorder recorder;
     private final History history;
@@ -20,6 +22,12 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private long resultsAfterPosition;
     private long resultsThroughPosition;
     private boolean hasSkippedLaterResults;
+
+    // Results wait here so that their operations are prefetched together. Each has an outcome, or else UNDECIDED and a read.
+    private final long[] bufferedPositions = new long[MAX_BUFFERED_RESULTS];
+    private final int[] bufferedOutcomes = new int[MAX_BUFFERED_RESULTS];
+    private final long[] bufferedReads = new long[MAX_BUFFERED_RESULTS];
+    private int bufferedCount;
 
     public ResultApplier(DependencyGraph graph, OutcomeRecorder recorder, History history) {
         this.graph = graph;
@@ -37,6 +45,7 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
         hasSkippedLaterResults = false;
         ResultStream.decode(
                 new ByteReader().wrap(records.getArray(), records.getOffset(), records.getRemaining()), this);
+        applyBufferedResults();
     }
 
     /** Returns whether the last {@link #addResults} met a position after its throughPosition. */
@@ -47,12 +56,8 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
         // Each participant finds a repeat by its own id check.
-        if (skipResult(position) || outcome == Outcome.UNDECIDED || Outcome.isDuplicate(outcome)) {
-            return;
-        }
-        Decision decision = decidePassedOperation(position, outcome) ? null : graph.findDecision(position);
-        if (decision != null) {
-            graph.addOutcome(decision, outcome);
+        if (!skipResult(position) && outcome != Outcome.UNDECIDED && !Outcome.isDuplicate(outcome)) {
+            bufferResult(position, outcome, 0);
         }
     }
 
@@ -66,13 +71,8 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
 
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
-        if (skipResult(position)) {
-            return;
-        }
-        boolean decided = tightestRead >= 0 && decidePassedOperation(position, Outcome.COMMITTED);
-        Decision decision = decided ? null : graph.findDecision(position);
-        if (decision != null) {
-            graph.addRemainingReads(decision, tightestRead);
+        if (!skipResult(position)) {
+            bufferResult(position, Outcome.UNDECIDED, tightestRead);
         }
     }
 
@@ -126,16 +126,38 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
         return position <= resultsAfterPosition;
     }
 
-    private boolean decidePassedOperation(long position, int outcome) {
-        DependencyGraph.PassedResult result = graph.decidePassedOperation(position, outcome == Outcome.COMMITTED);
-        if (result == DependencyGraph.PassedResult.NOT_DECIDED) {
-            return false;
+    private void bufferResult(long position, int outcome, long tightestRead) {
+        bufferedPositions[bufferedCount] = position;
+        bufferedOutcomes[bufferedCount] = outcome;
+        bufferedReads[bufferedCount] = tightestRead;
+        if (++bufferedCount == MAX_BUFFERED_RESULTS) {
+            applyBufferedResults();
         }
-        recorder.recordDeferredOutcome(position, outcome);
-        // The relays know this outcome, unless a chain has kept the operation beyond their windows.
-        if (result == DependencyGraph.PassedResult.DECIDED_IN_QUEUE) {
-            recorder.results.addOutcome(position, outcome, 0, 0);
+    }
+
+    private void applyBufferedResults() {
+        if (bufferedCount > 0) {
+            graph.prefetchOperations(bufferedPositions, bufferedCount);
         }
-        return true;
+        for (int item = 0; item < bufferedCount; item++) {
+            applyResult(bufferedPositions[item], bufferedOutcomes[item], bufferedReads[item]);
+        }
+        bufferedCount = 0;
+    }
+
+    private void applyResult(long position, int outcome, long tightestRead) {
+        int passedOutcome = outcome == Outcome.UNDECIDED ? Outcome.COMMITTED : outcome;
+        if (tightestRead >= 0 && graph.decidePassedOperation(position, passedOutcome)) {
+            return;
+        }
+        Decision decision = graph.findDecision(position);
+        if (decision == null) {
+            return;
+        }
+        if (outcome == Outcome.UNDECIDED) {
+            graph.addRemainingReads(decision, tightestRead);
+        } else {
+            graph.addOutcome(decision, outcome);
+        }
     }
 }

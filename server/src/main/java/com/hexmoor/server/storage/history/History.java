@@ -160,6 +160,15 @@ public final class History {
         tail.update(position, outcome, RecordDetails.NONE);
     }
 
+    /** Like {@link #setOutcomeAt(long, int)}, but faster because slot is what {@link #reserve} returned for position. */
+    public void setOutcomeAt(long position, long slot, int outcome) {
+        if (tail.blocks.updateIfHeld(slot, outcome)) {
+            tail.markDirty();
+        } else {
+            setOutcomeAt(position, outcome);
+        }
+    }
+
     /** Sets {@link HistoryRecord#previousTerms} of a record that is undecided or follows the last mark. */
     public void setPreviousTermsAt(long position, long previousTerms) {
         tail.update(position, Outcome.UNDECIDED, new RecordDetails(previousTerms, 0, 0));

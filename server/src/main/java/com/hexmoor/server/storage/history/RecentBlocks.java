@@ -106,6 +106,15 @@ final class RecentBlocks {
         return updatedSequence >= handedSequence;
     }
 
+    /** Sets the outcome of a record unless its block has been taken, and returns whether it did. */
+    boolean updateIfHeld(long slot, int outcome) {
+        long sequence = slot >>> RecordBlock.INDEX_BITS;
+        if (sequence >= handedSequence) {
+            getBlock(sequence).update(getIndex(slot), outcome, RecordDetails.NONE);
+        }
+        return sequence >= handedSequence;
+    }
+
     /** Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. */
     void takeWritableBlocks(long markPosition, List<RecordBlock.Encoded> out) {
         for (; handedSequence < nextSequence; handedSequence++) {
