@@ -96,9 +96,13 @@ final class InputExecutor {
             startPosition = slice.end().position();
             byteCount += slice.items().getRemaining();
         }
-        // A worker may take over the running of the steps, but boundary listeners need the node thread.
-        boolean isParallel = mayUseWorkers && !crossesBoundary(slices.getLast().end());
-        runSteps(steps, isParallel ? byteCount / LedgerEngine.TYPICAL_ITEM_BYTES : 0);
+        runSteps(steps, mayUseWorkers ? byteCount / LedgerEngine.TYPICAL_ITEM_BYTES : 0);
+        // Only a slice that comes alone stops at a boundary.
+        for (SliceStep step = steps.getLast(); step.parser.hasRemaining(); ) {
+            boundaries.notifyThrough(step.parser.getNextPosition() - 1);
+            int remainingCount = step.slice.items().getRemaining() / LedgerEngine.TYPICAL_ITEM_BYTES;
+            runSteps(steps, mayUseWorkers ? remainingCount : 0);
+        }
     }
 
     void executeRecords(
@@ -152,7 +156,7 @@ final class InputExecutor {
     /** Executes the input so far, and notifies the listeners, if a boundary lies before position. */
     private void splitInputBefore(PlanInput parsed, long position) {
         if (position >= boundaries.getLimitPosition()) {
-            pipeline.runInline(new ParsedStep(parsed));
+            pipeline.runInline(List.of(new ParsedStep(parsed)));
             boundaries.notifyThrough(position - 1);
         }
     }
@@ -163,9 +167,9 @@ final class InputExecutor {
                 && runtime.getWorkers().getWorkerCount() > 1;
         long startNanos = isLarge ? runtime.getNanoTime() : 0;
         if (isLarge && selector.prefersWorkers()) {
-            pipeline.runOnWorkers(steps);
+            pipeline.runOnWorkers(steps, parallelOperationCount);
         } else {
-            steps.forEach(pipeline::runInline);
+            pipeline.runInline(steps);
         }
         if (isLarge && selectsWorkers) {
             selector.recordInput(parallelOperationCount, runtime.getNanoTime() - startNanos);
@@ -208,13 +212,17 @@ final class InputExecutor {
 
     private final class SliceStep extends ParsedStep {
         private final SliceInput slice;
-        private final long startPosition;
         private final SliceParser parser;
+
+        /** Results through this position are applied before any slice of the same call, and the others after this slice. */
+        private final long executedPosition = cursor.position();
+
+        private boolean hasAppliedEarlyResults;
+        private boolean hasLaterResults;
 
         SliceStep(SliceInput slice, long startPosition, PlanInput emptyInput) {
             super(emptyInput.reset(slice.items().getArray(), false, slice.repairNanos()));
             this.slice = slice;
-            this.startPosition = startPosition;
             parser = new SliceParser(slice.items(), startPosition, emptyInput, history);
         }
 
@@ -225,21 +233,23 @@ final class InputExecutor {
 
         @Override
         public void beforePlans() {
-            applier.addResults(slice.results(), 0, startPosition);
-            graph.resolveDecidedChecks();
+            if (!hasAppliedEarlyResults) {
+                hasAppliedEarlyResults = true;
+                applier.addResults(slice.results(), 0, executedPosition);
+                hasLaterResults = applier.hasSkippedLaterResults();
+                graph.resolveDecidedChecks();
+            }
         }
 
         @Override
         public void afterPlans() {
             super.afterPlans();
-            while (parser.hasRemaining()) {
-                splitInputBefore(stepInput, parser.getNextPosition());
-                parseInput();
-                pipeline.runInline(new ParsedStep(stepInput));
+            if (parser.hasRemaining()) {
+                return;
             }
             finishInput(stepInput, slice.end());
-            if (applier.hasSkippedLaterResults()) {
-                applyResults(slice.results(), startPosition, Long.MAX_VALUE);
+            if (hasLaterResults) {
+                applyResults(slice.results(), executedPosition, Long.MAX_VALUE);
             }
             slice.onExecuted().run();
         }

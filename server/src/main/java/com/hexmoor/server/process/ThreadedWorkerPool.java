@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fork-join on the calling thread and workerCount - 1 others. Each thread starts at the task with its own index, and then takes
- * unclaimed ones, so a late thread delays nothing.
+ * unclaimed ones except the caller's, so a late thread delays nothing.
  */
 public final class ThreadedWorkerPool implements WorkerPool {
     public static final int MAX_WORKER_COUNT = 8;
@@ -133,7 +133,7 @@ public final class ThreadedWorkerPool implements WorkerPool {
 
             for (int step = 0; step < taskCount; step++) {
                 int index = (worker + step) % taskCount;
-                if (claims.get(index) != 0 || !claims.compareAndSet(index, 0, 1)) {
+                if ((index == 0 && worker != 0) || claims.get(index) != 0 || !claims.compareAndSet(index, 0, 1)) {
                     continue;
                 }
                 try {

@@ -160,6 +160,12 @@ public final class Plan extends Padded {
                 + CacheLines.load(input.historySlots, firstIndex, firstIndex + operationCount);
     }
 
+    /** Like {@link #prefetchDecoded}, for what the claims read. */
+    void prefetchIds() {
+        prefetchSum = CacheLines.load(idFields, 0, ID_FIELD_COUNT * operationCount)
+                + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount);
+    }
+
     void decode(PlanInput newInput, int newFirstIndex, int count) {
         input = newInput;
         firstIndex = newFirstIndex;

@@ -26,6 +26,9 @@ public final class PlanInput extends Padded {
     int[] payloadOffsets = new int[0];
     int[] payloadLengths = new int[0];
 
+    /** Keeps the prefetching loads from being optimized away. */
+    long prefetchSum;
+
     record KnownOriginal(long position, long timeMillis) {}
 
     /** By the position of each history record that is a repeat. */

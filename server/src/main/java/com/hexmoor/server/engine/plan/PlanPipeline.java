@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes inputs in two stages. <i>Preparing</i> parses them, decodes them into plans, writes their records and claims their
- * ids. That depends only on the log, so workers do it ahead of <i>running</i> the plans, which one thread does in order.
+ * ids. That depends only on the log, so workers do it ahead of <i>running</i> the plans, which the calling thread does in order.
  *
  * <p>The stages meet at no barrier. The running thread prepares whatever no worker has started, so it waits only for work in
  * progress, and without workers it simply does everything.
@@ -24,10 +24,13 @@ public final class PlanPipeline {
     private static final int MAX_PLAN_OPERATIONS = 128;
 
     private static final int TYPICAL_PLAN_BYTES = 32 << 10;
-    /** How many plans the workers may be ahead. */
-    private static final int RING_PLANS = 16;
-    /** Preparing takes about as long as running, so further workers would only wait. */
-    private static final int MAX_PREPARING_WORKERS = 2;
+    /** How many plans the workers may be ahead. A whole turn's input fits, so they seldom wait. */
+    private static final int RING_PLANS = 64;
+
+    private static final int MIN_RING_PLANS = 4;
+
+    /** Claiming and decoding each take about as long as running, so further workers would only wait. */
+    private static final int MAX_PREPARING_WORKERS = 3;
 
     /** One input, with the work around it. */
     public interface Step {
@@ -36,23 +39,23 @@ public final class PlanPipeline {
         /** Fills the input, on any thread, possibly before earlier steps have run. */
         default void parseInput() {}
 
-        /** Precedes the input's plans on the running thread. It must not use the history, which parsing may be using. */
+        /** Precedes the plans of all steps on the calling thread. It must not use the history, which parsing may be using. */
         default void beforePlans() {}
 
-        /** Follows the input's plans on the running thread. Later steps' records and ids may already exist. */
+        /** Follows the input's plans on the calling thread. Later steps' records and ids may already exist. */
         void afterPlans();
     }
 
-    /** The operations of one plan start at firstIndex of input. */
-    private record PlanRange(PlanInput input, int firstIndex) {}
-
-    private final PlanRunner runner;
-    private final IdChecker idChecker;
+    final PlanRunner runner;
+    final IdChecker idChecker;
     private final History history;
     private final WorkerPool workers;
     private final Supplier<Plan> createPlan;
-    private final int parallelPlanOperations;
+    private final int parallelThreshold;
     private final @Nullable Plan[] ring = new Plan[RING_PLANS];
+
+    /** The part of the ring that is in use. */
+    private int ringLength = RING_PLANS;
 
     /** A parallelThreshold below the size of a plan shortens the workers' plans, so that small inputs fill the ring too. */
     public PlanPipeline(
@@ -68,164 +71,53 @@ public final class PlanPipeline {
         this.workers = workers;
         this.createPlan = createPlan;
         idChecker = new IdChecker(idIndex, history);
-        parallelPlanOperations = Math.min(parallelThreshold, MAX_PLAN_OPERATIONS);
+        this.parallelThreshold = parallelThreshold;
     }
 
-    /** Executes step on the calling thread. */
-    public void runInline(Step step) {
-        step.beforePlans();
+    /** Executes steps in order on the calling thread. */
+    public void runInline(List<? extends Step> steps) {
+        steps.forEach(Step::beforePlans);
         runner.completeResults();
-        step.parseInput();
-        PlanInput input = step.getInput();
-        for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
-            Plan plan = decodePlan(0, input, start, MAX_PLAN_OPERATIONS);
-            idChecker.claimIds(plan);
-            runner.runPlan(plan);
+        for (Step step : steps) {
+            step.parseInput();
+            PlanInput input = step.getInput();
+            for (int start = 0; start < input.count; start += MAX_PLAN_OPERATIONS) {
+                Plan plan = decodePlan(0, input, start, MAX_PLAN_OPERATIONS);
+                idChecker.claimIds(plan);
+                runner.runPlan(plan);
+            }
+            step.afterPlans();
         }
-        step.afterPlans();
     }
 
-    /** Executes steps in order, with the results of {@link #runInline}. Their inputs must be distinct objects. */
-    public void runOnWorkers(List<? extends Step> steps) {
-        workers.runAll(Math.min(workers.getWorkerCount(), 1 + MAX_PREPARING_WORKERS), new Job(steps)::runTask);
+    /** Like {@link #runInline}, for steps with distinct inputs and about operationCount operations. */
+    public void runOnWorkers(List<? extends Step> steps, int operationCount) {
+        int preparingCount = Math.min(MAX_PREPARING_WORKERS, 1 + operationCount / (2 * parallelThreshold));
+        var job = new PipelineJob(this, workers, steps, Math.min(parallelThreshold, MAX_PLAN_OPERATIONS), ringLength);
+        workers.runAll(Math.min(workers.getWorkerCount(), 1 + preparingCount), job::runTask);
     }
 
-    /** Frees the plans that only workers need, as far as they exceed about maxBytes. */
+    /** Limits the plans that only workers need to about maxBytes. */
     public void trimPlans(long maxBytes) {
+        ringLength = Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, MIN_RING_PLANS, RING_PLANS);
         Arrays.fill(ring, Math.clamp(maxBytes / TYPICAL_PLAN_BYTES, 1, RING_PLANS), RING_PLANS, null);
     }
 
-    private Plan getPlan(int planNumber) {
-        Plan plan = ring[planNumber % RING_PLANS];
+    Plan getPlan(int planNumber) {
+        Plan plan = ring[planNumber % ringLength];
         if (plan == null) {
             plan = createPlan.get();
-            ring[planNumber % RING_PLANS] = plan;
+            ring[planNumber % ringLength] = plan;
         }
         return plan;
     }
 
-    private Plan decodePlan(int planNumber, PlanInput input, int firstIndex, int maxOperationCount) {
+    Plan decodePlan(int planNumber, PlanInput input, int firstIndex, int maxOperationCount) {
         Plan plan = getPlan(planNumber);
         plan.decode(input, firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
         if (!input.inHistory) {
             plan.writeRecords(history);
         }
         return plan;
-    }
-
-    /** The progress of one list of steps. Plans are numbered from 0, and runCount <= preparedCount <= takenCount. */
-    private final class Job {
-        private final List<? extends Step> steps;
-        /** By plan number; complete once isParsed is set. */
-        private final List<PlanRange> ranges = new ArrayList<>();
-
-        private final AtomicBoolean isParsingTaken = new AtomicBoolean();
-        private final AtomicInteger takenCount = new AtomicInteger();
-        private volatile boolean isParsed;
-        private volatile int preparedCount;
-        private volatile int runCount;
-        private volatile boolean hasRunningStarted;
-        private volatile boolean hasFailed;
-
-        Job(List<? extends Step> steps) {
-            this.steps = steps;
-        }
-
-        void runTask(int task) {
-            try {
-                if (task == 0) {
-                    runPlans();
-                } else {
-                    preparePlans(task == 1);
-                }
-            } catch (RuntimeException | Error failure) {
-                hasFailed = true;
-                throw failure;
-            }
-        }
-
-        private void runPlans() {
-            hasRunningStarted = true;
-            int planNumber = 0;
-            for (Step step : steps) {
-                step.beforePlans();
-                int planCount = countPlans();
-                if (hasFailed) {
-                    return;
-                }
-                runner.completeResults();
-                for (; planNumber < planCount && ranges.get(planNumber).input.equals(step.getInput()); planNumber++) {
-                    if (!runPlan(planNumber)) {
-                        return;
-                    }
-                }
-                step.afterPlans();
-            }
-        }
-
-        /** Returns false if another task has failed. */
-        private boolean runPlan(int planNumber) {
-            if (takenCount.get() == planNumber && takenCount.compareAndSet(planNumber, planNumber + 1)) {
-                preparePlan(planNumber);
-            }
-            if (!waitUntilPrepared(planNumber + 1)) {
-                return false;
-            }
-            Plan plan = getPlan(planNumber);
-            plan.prefetchDecoded();
-            runner.runPlan(plan);
-            runCount = planNumber + 1;
-            return true;
-        }
-
-        /** A full ring shows that one worker is enough, so only the first waits for space. */
-        private void preparePlans(boolean waitsForSpace) {
-            int planCount = countPlans();
-            while (true) {
-                int planNumber = takenCount.get();
-                if (planNumber >= planCount
-                        || (planNumber >= runCount + RING_PLANS && !(waitsForSpace && hasRunningStarted))
-                        || !waitUntil(() -> planNumber < runCount + RING_PLANS)) {
-                    return;
-                }
-                if (takenCount.compareAndSet(planNumber, planNumber + 1)) {
-                    preparePlan(planNumber);
-                }
-            }
-        }
-
-        /** Parses the inputs unless another thread does, and returns the number of their plans. */
-        private int countPlans() {
-            if (!isParsed && isParsingTaken.compareAndSet(false, true)) {
-                for (Step step : steps) {
-                    step.parseInput();
-                    for (int start = 0; start < step.getInput().count; start += parallelPlanOperations) {
-                        ranges.add(new PlanRange(step.getInput(), start));
-                    }
-                }
-                isParsed = true;
-            }
-            return waitUntil(() -> isParsed) ? ranges.size() : 0;
-        }
-
-        /** Plans are decoded concurrently, but their ids are claimed in order. */
-        private void preparePlan(int planNumber) {
-            PlanRange range = ranges.get(planNumber);
-            Plan plan = decodePlan(planNumber, range.input, range.firstIndex, parallelPlanOperations);
-            if (waitUntilPrepared(planNumber)) {
-                idChecker.claimIds(plan);
-                preparedCount = planNumber + 1;
-            }
-        }
-
-        private boolean waitUntilPrepared(int planCount) {
-            return waitUntil(() -> preparedCount >= planCount);
-        }
-
-        /** Returns false if another task has failed. */
-        private boolean waitUntil(BooleanSupplier condition) {
-            workers.waitUntil(() -> hasFailed || condition.getAsBoolean());
-            return !hasFailed;
-        }
     }
 }

@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.plan;
+import com.hexmoor.server.runtime.CacheLines;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
@@ -37,6 +38,8 @@ public final class SliceParser {
 
         // A reader of this thread's own shares no cache line with another thread's.
         var in = new ByteReader().wrap(input.bytes, items.getOffset(), items.getRemaining());
+        // Each item's offset depends on the one before, so the loop below would miss the cache once at a time.
+        input.prefetchSum = CacheLines.load(input.bytes, in.getOffset(), in.getOffset() + in.getRemaining());
         long lastPosition = position;
         int itemOffset = in.getOffset();
         for (; in.hasRemaining(); itemOffset = in.getOffset()) {

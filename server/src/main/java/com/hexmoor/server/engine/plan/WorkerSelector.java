@@ -8,39 +8,36 @@ import java.util.Arrays;
  * affects an outcome.
  */
 public final class WorkerSelector {
-    static final int SAMPLE_INPUTS = 16;
+    /** One input in this many runs the slower way. Consecutive ones would build a backlog on a busy ledger. */
+    static final int CYCLE_INPUTS = 64;
 
-    /** A cycle samples workers, then samples inline execution, and runs its remaining inputs the faster way. */
-    static final int CYCLE_INPUTS = 512;
+    /** The choice follows the median of this many cycles. */
+    static final int SAMPLE_COUNT = 9;
 
     /** Workers take cores from background threads, so a smaller gain is not worth them. */
     private static final double MIN_SPEEDUP = 1.1;
 
-    private final double[] nanosPerOperation = new double[SAMPLE_INPUTS];
-    private double workerMedianNanos;
+    /** A bit for each recent cycle, set if the workers were not worth it. */
+    private int inlineVotes;
+
+    private double previousNanosPerOperation;
     private int inputIndex;
-    private boolean prefersWorkers = true;
 
     public boolean prefersWorkers() {
-        return prefersWorkers;
+        boolean areWorkersFaster = Integer.bitCount(inlineVotes) <= SAMPLE_COUNT / 2;
+        return areWorkersFaster != (inputIndex == CYCLE_INPUTS - 1);
     }
 
     /** Reports an input that ran as {@link #prefersWorkers} said. */
     public void recordInput(int operationCount, long elapsedNanos) {
-        nanosPerOperation[inputIndex++ % SAMPLE_INPUTS] = (double) elapsedNanos / operationCount;
-        if (inputIndex == SAMPLE_INPUTS) {
-            workerMedianNanos = computeMedianNanos();
-            prefersWorkers = false;
-        } else if (inputIndex == 2 * SAMPLE_INPUTS) {
-            prefersWorkers = workerMedianNanos * MIN_SPEEDUP <= computeMedianNanos();
-        } else if (inputIndex == CYCLE_INPUTS) {
-            inputIndex = 0;
-            prefersWorkers = true;
+        double nanosPerOperation = (double) elapsedNanos / operationCount;
+        if (inputIndex == CYCLE_INPUTS - 1) {
+            double workerNanos = prefersWorkers() ? nanosPerOperation : previousNanosPerOperation;
+            double inlineNanos = prefersWorkers() ? previousNanosPerOperation : nanosPerOperation;
+            int vote = workerNanos * MIN_SPEEDUP > inlineNanos ? 1 : 0;
+            inlineVotes = (inlineVotes << 1 | vote) & ((1 << SAMPLE_COUNT) - 1);
         }
-    }
-
-    private double computeMedianNanos() {
-        Arrays.sort(nanosPerOperation);
-        return nanosPerOperation[SAMPLE_INPUTS / 2];
+        previousNanosPerOperation = nanosPerOperation;
+        inputIndex = (inputIndex + 1) % CYCLE_INPUTS;
     }
 }
