@@ -103,7 +103,8 @@ public final class DependencyGraph {
      * Adds an operation on several ledgers whose id check, at idRank, and other own checks all passed. The caller
      * publishes that, and adds each of the other checks by {@link #addPassedCheck}.
      */
-    public void addPassedOperation(long position, long repairNanos, int shape, int idRank, long packedParticipants, long historySlot) {
+    public void addPassedOperation(
+            long position, long repairNanos, int shape, int idRank, long packedParticipants, long historySlot) {
         log.appendPassed(position, repairNanos, packedParticipants, shape << Byte.SIZE | idRank, historySlot);
     }
 

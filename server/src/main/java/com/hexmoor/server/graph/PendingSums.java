@@ -1,11 +1,11 @@
 package com.hexmoor.server.graph;
-import org.agrona.BitUtil;
 
 import static com.hexmoor.server.graph.IdAllocator.NONE;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +152,8 @@ public final class PendingSums extends Padded {
 
     void trimSpare(long maxSpareBytes) {
         if ((records.length - 3L * STRIDE * tags.getUsedCount()) * Long.BYTES > maxSpareBytes) {
-            records = Arrays.copyOf(records, Math.min(records.length, STRIDE * BitUtil.findNextPositivePowerOfTwo(tags.compactRing())));
+            records = Arrays.copyOf(
+                    records, Math.min(records.length, STRIDE * BitUtil.findNextPositivePowerOfTwo(tags.compactRing())));
         }
         if (decidedCount == 0 && (long) decidedLegs.length * Long.BYTES > maxSpareBytes) {
             decidedLegs = new long[32];

@@ -196,7 +196,8 @@ class PendingSumsTest implements DependencyGraph.Listener, QueuePool.Owner, Pend
     }
 
     private void decideTransfer(long position, boolean committed) {
-        assertThat(graph.decidePassedOperation(position, committed ? Outcome.COMMITTED : Outcome.EXPIRED)).isTrue();
+        assertThat(graph.decidePassedOperation(position, committed ? Outcome.COMMITTED : Outcome.EXPIRED))
+                .isTrue();
         graph.drain();
     }
 

@@ -1,9 +1,6 @@
 package com.hexmoor.server.replica;
-import java.util.concurrent.locks.LockSupport;
+
 import static java.util.Objects.requireNonNullElse;
-import java.util.Collections;
-import java.util.stream.Stream;
-import com.hexmoor.server.engine.rules.IdKeys;
 
 import com.hexmoor.cli.bench.Population;
 import com.hexmoor.cli.bench.TransferGenerator;
@@ -12,6 +9,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.replica.input.Inbox;
@@ -25,9 +23,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 
 /**

@@ -1,5 +1,4 @@
 package com.hexmoor.testing.benchmark;
-import java.util.stream.IntStream;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.AccountQueue;
@@ -12,6 +11,7 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.Scheduling;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Measures queueing and resolving a batch on one core, with an array in place of the account table. Every transfer has two
@@ -106,7 +106,8 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
             batchNanos[batch] = System.nanoTime() - startNanos;
             executeSerially(payers, amounts, expectedRecords);
         }
-        if (IntStream.range(0, records.length / 2).anyMatch(account -> records[2 * account] != expectedRecords[2 * account])) {
+        if (IntStream.range(0, records.length / 2)
+                .anyMatch(account -> records[2 * account] != expectedRecords[2 * account])) {
             throw new IllegalStateException("the balances differ from those of serial execution");
         }
         if (decidedCount != position) {
@@ -196,11 +197,7 @@ public final class GraphBenchmark implements DependencyGraph.Listener, QueuePool
 
     private long evaluateLeg(int account, long amount) {
         return sums.evaluate(
-                getTag(account),
-                records[2 * account],
-                getMinimum(amount),
-                getMaximum(amount),
-                getCode(amount));
+                getTag(account), records[2 * account], getMinimum(amount), getMaximum(amount), getCode(amount));
     }
 
     private void addPassedLeg(int account, int rank, long amount) {

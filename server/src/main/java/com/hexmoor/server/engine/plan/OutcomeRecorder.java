@@ -71,7 +71,10 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
     public void storeDeferredOutcomes() {
         for (int item = 0; item < deferredCount; item++) {
             long packed = deferredOutcomes[2 * item];
-            history.setOutcomeAt(packed >>> Outcome.TOTAL_BITS, deferredOutcomes[2 * item + 1], (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
+            history.setOutcomeAt(
+                    packed >>> Outcome.TOTAL_BITS,
+                    deferredOutcomes[2 * item + 1],
+                    (int) packed & ((1 << Outcome.TOTAL_BITS) - 1));
         }
         deferredCount = 0;
     }

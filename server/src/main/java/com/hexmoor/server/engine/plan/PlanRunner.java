@@ -119,7 +119,8 @@ public final class PlanRunner extends Padded {
                 plan.input.repairNanos,
                 plan.getShape(operation),
                 plan.getIdRank(operation),
-                plan.packedParticipants[operation], plan.getHistorySlot(operation));
+                plan.packedParticipants[operation],
+                plan.getHistorySlot(operation));
         PlanChecks checks = plan.checks;
         for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
             accounts.addPassedCheck(checks, check, position);

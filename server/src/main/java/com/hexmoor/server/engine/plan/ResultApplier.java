@@ -23,7 +23,8 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
     private long resultsThroughPosition;
     private boolean hasSkippedLaterResults;
 
-    // Results wait here so that their operations are prefetched together. Each has an outcome, or else UNDECIDED and a read.
+    // Results wait here so that their operations are prefetched together. Each has an outcome, or else UNDECIDED and a
+    // read.
     private final long[] bufferedPositions = new long[MAX_BUFFERED_RESULTS];
     private final int[] bufferedOutcomes = new int[MAX_BUFFERED_RESULTS];
     private final long[] bufferedReads = new long[MAX_BUFFERED_RESULTS];

@@ -1,8 +1,8 @@
 package com.hexmoor.server.engine.plan;
-import com.hexmoor.server.runtime.CacheLines;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.storage.history.History;
 
 /** Splits a slice into the operations of an input, and reserves their records in the history. */

@@ -1,7 +1,5 @@
 package com.hexmoor.server.engine.plan;
 
-import java.util.Arrays;
-
 /**
  * Chooses between workers and inline execution for large inputs, by timing both. Workers exchange cache lines and wake
  * each other, and whether that pays depends on the cores that the machine happens to give them. The choice never

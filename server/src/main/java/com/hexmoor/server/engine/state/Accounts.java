@@ -32,7 +32,6 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     final PendingSums sums;
     public final Scheduling scheduling;
 
-
     /** Keeps the prefetching loads from being optimized away. */
     int prefetchSum;
 
@@ -302,7 +301,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     }
 
     private int getTag(long account, long slot) {
-        return sums.resolveTag(table.getTag( slot), account);
+        return sums.resolveTag(table.getTag(slot), account);
     }
 
     /** The caller stores the tag. */

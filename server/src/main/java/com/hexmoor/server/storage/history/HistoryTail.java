@@ -57,7 +57,7 @@ final class HistoryTail {
 
     private LogCursor mark = LogCursor.START;
     private long bytesSinceStoredMark;
-    private List<RecordBlock.Encoded> writableBlocks = new ArrayList<>();
+    private List<Supplier<RecordBlock.Encoded>> writableBlocks = new ArrayList<>();
     private SegmentWriter.Progress written;
     private SegmentWriter.Progress durable;
 
@@ -187,10 +187,10 @@ final class HistoryTail {
     }
 
     private void startWrite(Runnable afterWriteTask, Runnable onWritten) {
-        List<RecordBlock.Encoded> taken = writableBlocks;
+        List<Supplier<RecordBlock.Encoded>> taken = writableBlocks;
         writableBlocks = new ArrayList<>();
         Supplier<SegmentWriter.Progress> task = () -> {
-            writer.appendBlocks(taken);
+            writer.appendBlocks(taken.stream().map(Supplier::get).toList());
             afterWriteTask.run();
             return writer.getProgress();
         };

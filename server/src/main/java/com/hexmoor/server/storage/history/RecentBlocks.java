@@ -6,6 +6,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The newest blocks of a history, in recycled memory. A block is <em>held</em> until it is full and decided, then handed
@@ -115,8 +116,11 @@ final class RecentBlocks {
         return sequence >= handedSequence;
     }
 
-    /** Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. */
-    void takeWritableBlocks(long markPosition, List<RecordBlock.Encoded> out) {
+    /**
+     * Moves the leading full blocks through markPosition to out: the decided ones, and any above the memory limit. Any
+     * thread may call the suppliers until {@link #markWritten}.
+     */
+    void takeWritableBlocks(long markPosition, List<Supplier<RecordBlock.Encoded>> out) {
         for (; handedSequence < nextSequence; handedSequence++) {
             RecordBlock block = getBlock(handedSequence);
             if (!block.isFull(blockBytes)
@@ -124,7 +128,12 @@ final class RecentBlocks {
                     || (!block.isDecided() && nextSequence - handedSequence <= maxHeldCount)) {
                 return;
             }
-            out.add(block.encode(markPosition, encodingBuffer));
+            if (block.isDecided()) {
+                out.add(block::encodeDecided);
+            } else {
+                RecordBlock.Encoded encoded = block.encode(markPosition, encodingBuffer);
+                out.add(() -> encoded);
+            }
         }
     }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordBlock {
     static final int INDEX_BITS = 8;
     static final int MAX_RECORDS = 1 << INDEX_BITS;
+    private static final int TYPICAL_HEADER_BYTES = 3 * MAX_RECORDS;
 
     /** An immutable encoding, which any thread may read. */
     record Encoded(byte[] bytes, long lastPosition, long lastTimeMillis, int payloadBytes, boolean isDecided) {}
@@ -142,18 +143,27 @@ final class RecordBlock {
     /** Encodes the records through throughPosition, of which there must be one. The result is cached until they change. */
     Encoded encode(long throughPosition, ByteWriter buffer) {
         int limit = throughPosition >= getLastPosition() ? count : findIndex(throughPosition + 1);
-        if (encoded != null && encoded.lastPosition == positions[limit - 1]) {
-            return encoded;
+        if (encoded == null || encoded.lastPosition != positions[limit - 1]) {
+            encoded = encodeRecords(limit, buffer);
         }
+        return encoded;
+    }
+
+    /** Encodes a full and decided block, which no longer changes. Any thread may call it. */
+    Encoded encodeDecided() {
+        return encodeRecords(count, new ByteWriter(TYPICAL_HEADER_BYTES));
+    }
+
+    private Encoded encodeRecords(int limit, ByteWriter buffer) {
         buffer.clear().writeVarint(limit);
         encodePositionsAndLengths(limit, buffer);
         encodeTimes(limit, buffer);
         boolean isDecided = encodeOutcomes(limit, buffer);
         int payloadBytes = payloadOffsets[limit] - payloadOffsets[0];
-        buffer.writeBytes(payloads, payloadOffsets[0], payloadBytes);
-        encoded = new Encoded(
-                buffer.toByteArray(), positions[limit - 1], timesMillis[limit - 1], payloadBytes, isDecided);
-        return encoded;
+        var bytes = new byte[buffer.getLength() + payloadBytes];
+        System.arraycopy(payloads, payloadOffsets[0], bytes, buffer.getLength(), payloadBytes);
+        System.arraycopy(buffer.getArray(), 0, bytes, 0, buffer.getLength());
+        return new Encoded(bytes, positions[limit - 1], timesMillis[limit - 1], payloadBytes, isDecided);
     }
 
     /** Drops the cached encoding. */
