@@ -50,6 +50,7 @@ final class AdmissionWindow {
     private int activePrincipalCount;
     private long admittedCost;
     private long completedCost;
+    private boolean hadCostInFlight;
     private double meanCostInFlight;
     private double costPerMilli;
 
@@ -144,7 +145,9 @@ final class AdmissionWindow {
     /** Updates the means, and expires charges. maxBacklogMillis is the longest backlog of any ledger. */
     void advanceTime(long nowNanos, long elapsedNanos, int maxBacklogMillis) {
         double elapsedMillis = elapsedNanos / 1e6;
-        double weight = elapsedMillis / (smoothingMillis + elapsedMillis);
+        // Idle time says nothing about the cluster, and would restart the window's growth at each burst.
+        double weight = hadCostInFlight || completedCost > 0 ? elapsedMillis / (smoothingMillis + elapsedMillis) : 0;
+        hadCostInFlight = costInFlight > 0;
         meanCostInFlight += weight * (costInFlight - meanCostInFlight);
         costPerMilli += weight * (completedCost / elapsedMillis - costPerMilli);
         completedCost = 0;
