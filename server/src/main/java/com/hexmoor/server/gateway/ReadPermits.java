@@ -19,7 +19,7 @@ final class ReadPermits {
         }
     }
 
-    private static final int OVERLOAD_DIVISOR = 8;
+    private static final int OVERLOAD_DIVISOR = 64;
 
     private final long[] limits;
     private final RefusalCause[] causes = new RefusalCause[Kind.values().length];

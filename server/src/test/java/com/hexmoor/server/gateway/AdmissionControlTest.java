@@ -79,6 +79,21 @@ class AdmissionControlTest {
     }
 
     @Test
+    void windowGrowsAcrossBurstsWithIdleTimeBetweenThem() {
+        var small = GatewayFixture.startWithScriptedRelays(
+                Map.of("gateway_min_operations_in_flight", "14", "gateway_overload_grace_millis", "10"));
+        small.cluster.getNetwork().setMeanLatencyNanos(3 * Scheduler.MILLISECOND);
+        List<byte[]> burst = Collections.nCopies(40, Operations.encode(createTransfer(1, USD, 1, 2, 1)));
+        for (int round = 0; round < 100; round++) {
+            small.admin.results.clear();
+            small.admin.sendItems(FrameClient.TIMEOUT_MILLIS, burst);
+            small.runForMillis(300);
+        }
+
+        assertThat(small.admin.results.values()).hasSize(40).allMatch(result -> result.code() == null);
+    }
+
+    @Test
     void overloadRefusesNothingOnOtherLedgersOrLightConnections() {
         FrameClient light = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
         sendLoad(2 * CAPACITY, 2000);
@@ -114,7 +129,7 @@ class AdmissionControlTest {
         sendLoad(2 * CAPACITY, 1500);
         client.sendRequest(
                 100,
-                Operations.createBalanceRead(0, USD, LongStream.range(0, 5000).toArray()));
+                Operations.createBalanceRead(0, USD, LongStream.range(0, 1000).toArray()));
         long lagging = client.sendRequest(100, Operations.createBalanceRead(0, USD, 1));
         long healthy = client.sendRequest(100, Operations.createBalanceRead(0, EUR, 1));
 
