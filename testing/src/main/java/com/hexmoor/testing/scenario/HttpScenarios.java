@@ -114,6 +114,9 @@ final class HttpScenarios {
 
     private void checkQuietMember(String name, int connectionCount, Callable<Socket> connect, Behavior behavior)
             throws IOException {
+        if (!context.options.includesCase(name)) {
+            return;
+        }
         noisyCounts.clear();
         var binary = new MemberLoad(config, mix, createIdKey(), QUIET_RATE, durationSeconds);
         var finished = CompletableFuture.runAsync(binary::awaitResults, Thread.ofPlatform()::start);
@@ -143,11 +146,7 @@ final class HttpScenarios {
             }
         }
         context.checkAtLeast("connections opened", noisySockets.size(), connectionCount);
-        printLine(
-                "  each second's p99: %s",
-                IntStream.range(0, durationSeconds)
-                        .mapToObj(second -> Math.round(binary.getLatencyMillis(99, second, second + 1)))
-                        .toList());
+        printLine("  each second's p99: %s", binary.listP99Millis());
         context.checkAtMost(
                 "quiet member's p99, Java client, ms",
                 binary.getLatencyMillis(99, 0, durationSeconds),

@@ -82,6 +82,13 @@ final class MemberLoad {
         return micros >= FAILURE_MICROS || total.getTotalCount() == 0 ? Double.POSITIVE_INFINITY : micros / 1e3;
     }
 
+    /** Returns the p99 of the transfers that were due in each second, in milliseconds. */
+    List<Double> listP99Millis() {
+        return IntStream.range(0, durationSeconds)
+                .mapToObj(second -> Math.rint(getLatencyMillis(99, second, second + 1)))
+                .toList();
+    }
+
     long getSentCount() {
         return senders.stream().mapToLong(sender -> sender.resultCount.get()).sum();
     }

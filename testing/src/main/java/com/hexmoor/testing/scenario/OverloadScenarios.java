@@ -70,11 +70,7 @@ final class OverloadScenarios {
                 Arrays.toString(burst.getOutcomeCounts()), burst.getFailureCounts());
         printLine(
                 "steady load: %s; failures %s", Arrays.toString(steady.getOutcomeCounts()), steady.getFailureCounts());
-        printLine(
-                "its p99, ms: %s",
-                IntStream.range(0, endSecond + RECOVERY_SECONDS)
-                        .mapToObj(second -> Math.rint(steady.getLatencyMillis(99, second, second + 1)))
-                        .toList());
+        printLine("its p99, ms: %s", steady.listP99Millis());
         double usefulRate = burst.getOutcomeRate(0, durationSeconds) + steady.getOutcomeRate(LEAD_SECONDS, endSecond);
         context.checkAtLeast(
                 "offered load, % of capacity",
@@ -136,6 +132,9 @@ final class OverloadScenarios {
     /** Measures the quiet member's transfers and statements while noise runs; noise describes what it achieved. */
     private void checkQuietMember(String name, ClientConfig quiet, TransferMix mix, Supplier<String> noise)
             throws InterruptedException {
+        if (!options.includesCase(name)) {
+            return;
+        }
         var statementMicros = new Histogram(2);
         try (HexmoorClient client = HexmoorClient.connect(
                 quiet, ClientOptions.DEFAULTS.withPreferredGateway(0).withRetryRefusals(false))) {
@@ -159,6 +158,7 @@ final class OverloadScenarios {
                     transfers.getLatencyMillis(50, 0, durationSeconds),
                     statementMicros.getValueAtPercentile(50) / 1e3,
                     statementMicros.getValueAtPercentile(99) / 1e3);
+            printLine("  each second's p99: %s", transfers.listP99Millis());
             context.checkAtMost(
                     "quiet member's transfer p99, ms",
                     transfers.getLatencyMillis(99, 0, durationSeconds),

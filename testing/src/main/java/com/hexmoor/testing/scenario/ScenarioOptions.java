@@ -1,4 +1,5 @@
 package com.hexmoor.testing.scenario;
+import java.util.regex.Pattern;
 
 import com.hexmoor.cli.bench.Workload;
 import java.nio.file.Path;
@@ -77,8 +78,18 @@ final class ScenarioOptions {
     @Nullable
     Path clusterDirectory;
 
+    @Option(
+            names = "--cases",
+            paramLabel = "REGEX",
+            description = "For noisy-member and noisy-http: run only the cases whose printed names have a match.")
+    Pattern casePattern = Pattern.compile(".*");
+
     @Option(names = "--keep", description = "Keep that directory, with its logs and bench reports.")
     boolean keepsDirectory;
+
+    boolean includesCase(String name) {
+        return casePattern.matcher(name).find();
+    }
 
     int getDurationSeconds(int defaultSeconds) {
         return Objects.requireNonNullElse(durationSeconds, defaultSeconds);
