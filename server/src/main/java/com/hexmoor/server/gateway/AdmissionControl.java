@@ -124,7 +124,7 @@ final class AdmissionControl {
             cause = connection.fences.findCause(operation);
         }
         if (cause == null) {
-            cause = checkId(principal, operation);
+            cause = checkId(connection.fences, principal, operation);
         }
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
@@ -301,10 +301,15 @@ final class AdmissionControl {
         return cause;
     }
 
-    private @Nullable RefusalCause checkId(long principal, Operation operation) {
+    /** A fence on the whole ledger would let the archive stop fresh transfers, so only dependent ones are fenced. */
+    private @Nullable RefusalCause checkId(@Nullable RefusalFences fences, long principal, Operation operation) {
+        boolean isFenced = fences != null && fences.hasFencedKey(operation);
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
-            if (gate.refusesId(principal, operation)) {
+            if (isFenced || gate.refusesId(principal, operation)) {
+                if (fences != null) {
+                    fences.addKeys(operation);
+                }
                 return operation.type == Operation.UPDATE_ACCOUNT ? gate.saturatedForUpdates : gate.stalledIds;
             }
         }

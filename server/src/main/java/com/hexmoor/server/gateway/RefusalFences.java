@@ -1,6 +1,9 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.codec.Operation;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * refusal fences only its cause, so an operation that avoids an unavailable or overloaded ledger is not refused for it.
  */
 final class RefusalFences {
+    private static final int KEY_HASH_MASK = (1 << 17) - 1;
+
     private final Int2ObjectHashMap<RefusalCause> causesByLedger = new Int2ObjectHashMap<>();
+
+    /** The hashes of the fenced accounts and ids. A collision only causes one more retry. */
+    private @Nullable BitSet keyHashes;
 
     void addFence(RefusalCause cause) {
         if (cause.fencedLedger != RefusalCause.NO_FENCE) {
@@ -30,7 +38,46 @@ final class RefusalFences {
         return cause;
     }
 
+    /** Fences the accounts and the id of operation, through which alone it can change another one's result. */
+    void addKeys(Operation operation) {
+        if (keyHashes == null) {
+            keyHashes = new BitSet(KEY_HASH_MASK + 1);
+        }
+        for (int hash : hashKeys(operation)) {
+            keyHashes.set(hash);
+        }
+    }
+
+    boolean hasFencedKey(Operation operation) {
+        return keyHashes != null && Arrays.stream(hashKeys(operation)).anyMatch(keyHashes::get);
+    }
+
     void clearFences() {
         causesByLedger.clear();
+        keyHashes = null;
+    }
+
+    private static int[] hashKeys(Operation operation) {
+        int idHash = hashKey(~operation.idHigh, operation.idLow);
+        return switch (operation.type) {
+            case OPEN_ACCOUNT, CREATE_LEDGER -> new int[] {hashKey(operation.ledger, operation.account)};
+            case UPDATE_ACCOUNT -> new int[] {hashKey(operation.ledger, operation.account), idHash};
+            case TRANSFER -> {
+                var hashes = new int[1 + operation.legCount + operation.conditionCount];
+                hashes[0] = idHash;
+                for (int leg = 0; leg < operation.legCount; leg++) {
+                    hashes[1 + leg] = hashKey(operation.legLedgers[leg], operation.legAccounts[leg]);
+                }
+                for (int index = 0; index < operation.conditionCount; index++) {
+                    hashes[1 + operation.legCount + index] =
+                            hashKey(operation.conditionLedgers[index], operation.conditionAccounts[index]);
+                }
+                yield hashes;
+            }
+        };
+    }
+
+    private static int hashKey(long high, long low) {
+        return Hashing.hash(high * 0x9E3779B97F4A7C15L + low) & KEY_HASH_MASK;
     }
 }

@@ -5,15 +5,55 @@ import static com.hexmoor.server.gateway.Operations.USD;
 import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
+import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.StalledIds;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayFenceTest {
+    private static final long ADMIN_PRINCIPAL = 1;
+
+    @Test
+    void refusedIdFencesOnlyTheOperationsWhoseResultsCouldDependOnIt() {
+        var fixture = GatewayFixture.startWithScriptedRelays(Map.of());
+        FrameClient client = fixture.openLink(0);
+        client.sendFrame(new Hello(Hello.VERSION, GatewayFixture.ADMIN_SECRET, true)::encode);
+        Operation funding = createTransfer(5, USD, 1, 2, 1);
+        long domain = IdKey.getDomain(IdKeys.getSpace(ADMIN_PRINCIPAL, funding), funding.idHigh, funding.idLow);
+        var load = new ClusterHealth.Load(
+                0, Long.MAX_VALUE, Long.MAX_VALUE, List.of(new StalledIds(domain, funding.idHigh, 10)), false);
+        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(8), load);
+        fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
+        fixture.runForMillis(200);
+        assertThat(client.submitOperation(funding).code()).isEqualTo(ErrorCode.OVERLOADED);
+        fixture.relays.forEach(relay -> relay.healthOverrides.clear());
+        fixture.runForMillis(200);
+
+        Operation spending = createTransfer(11, USD, 2, 3, 1);
+        assertThat(client.submitOperations(
+                        spending,
+                        createTransfer(12, USD, 3, 4, 1),
+                        createTransfer(13, EUR, 6, 7, 1).addCondition(USD, 1, 0, 1),
+                        createTransfer(14, EUR, 7, 8, 1),
+                        createTransfer(5, USD, 20, 21, 1),
+                        Operations.createOpening(USD, 4, 0)))
+                .allMatch(result -> result.code() == ErrorCode.OVERLOADED);
+        assertThat(client.submitOperations(createTransfer(15, USD, 8, 9, 1), createTransfer(16, EUR, 1, 2, 1)))
+                .allMatch(result -> result.code() == null);
+
+        client.sendFrame(out -> out.writeByte(FrameType.RESUME));
+        assertThat(client.submitOperations(funding, spending)).allMatch(result -> result.code() == null);
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 0", "false, 60"})
     void connectionLimitFencesEveryLedger(boolean hasSaturatedAccount, int lagMillis) {

@@ -1,5 +1,4 @@
 package com.hexmoor.testing.scenario;
-import java.util.regex.Pattern;
 
 import com.hexmoor.cli.bench.Workload;
 import java.nio.file.Path;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
