@@ -1,7 +1,6 @@
 package com.hexmoor.server.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.engine.plan.PlanInput;
 import com.hexmoor.server.engine.plan.PlanPipeline;
@@ -127,10 +126,6 @@ final class InputExecutor {
                         record.outcome,
                         record.payloadOffset,
                         record.payloadLength);
-                // A record of format version 1 lacks its original's time.
-                if (record.outcome == Outcome.REPEAT && record.originalTimeMillis != 0) {
-                    input.addKnownOriginal(record.position, record.originalPosition, record.originalTimeMillis);
-                }
             }
         }
         runSteps(List.of(new ParsedStep(input)), mayUseWorkers ? input.count : 0);

@@ -137,6 +137,10 @@ public final class LedgerEngine {
         return accounts.getCount();
     }
 
+    public boolean hasAccount(long number) {
+        return accounts.table.find(number) >= 0;
+    }
+
     /** Returns the receiver of completed id checks. Their effects spread in the next {@link #doWork}. */
     public IdCheckListener getIdCheckListener() {
         return applier;

@@ -12,7 +12,6 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
-import java.util.Objects;
 
 /** Turns the evaluated operations that take no fast route into outcomes, at once or through the graph. */
 public final class Decider {
@@ -125,11 +124,6 @@ public final class Decider {
         if (Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
             throw new CorruptDataException("position=%d has outcome=%d in a history, but reuses an id here"
                     .formatted(position, plan.getKnownOutcome(operation)));
-        }
-        if (plan.originalPositions[operation] == 0) {
-            PlanInput.KnownOriginal original = Objects.requireNonNull(plan.input.knownOriginals.get(position));
-            recorder.recordRepeat(position, original.position(), original.timeMillis(), Outcome.UNDECIDED);
-            return;
         }
         history.read(plan.originalPositions[operation], record);
         if (plan.hasSameContent[operation]) {

@@ -58,9 +58,6 @@ final class IdChecker extends Padded {
             plan.originalPositions[operation] = claimResult;
             plan.hasSameContent[operation] = matcher.hasSameContent(record, input.bytes, offset, length);
             plan.isRepeat[operation] = true;
-        } else if (!input.knownOriginals.isEmpty() && input.knownOriginals.containsKey(plan.getPosition(operation))) {
-            plan.originalPositions[operation] = 0;
-            plan.isRepeat[operation] = true;
         } else {
             byte[] payload = Arrays.copyOfRange(input.bytes, offset, offset + length);
             index.startCheck(key, plan.getPosition(operation), claimResult, payload);

@@ -60,7 +60,6 @@ public final class Plan extends Padded {
     boolean[] isPending = {};
 
     // For a repeat: the position of the record that claimed the id, and whether their contents are equal.
-    // The position is 0 if the input knows the original.
     long[] originalPositions = {};
     boolean[] hasSameContent = {};
 

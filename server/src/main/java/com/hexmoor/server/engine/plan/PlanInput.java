@@ -2,8 +2,6 @@ package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The undecoded operations of one input. */
 public final class PlanInput extends Padded {
@@ -29,17 +27,11 @@ public final class PlanInput extends Padded {
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    record KnownOriginal(long position, long timeMillis) {}
-
-    /** By the position of each history record that is a repeat. */
-    final Map<Long, KnownOriginal> knownOriginals = new TreeMap<>();
-
     public PlanInput reset(byte[] newBytes, boolean isInHistory, long newRepairNanos) {
         bytes = newBytes;
         inHistory = isInHistory;
         repairNanos = newRepairNanos;
         count = 0;
-        knownOriginals.clear();
         return this;
     }
 
@@ -59,10 +51,6 @@ public final class PlanInput extends Padded {
         knownOutcomes[count] = knownOutcome;
         payloadOffsets[count] = offset;
         payloadLengths[count++] = length;
-    }
-
-    public void addKnownOriginal(long position, long originalPosition, long originalTimeMillis) {
-        knownOriginals.put(position, new KnownOriginal(originalPosition, originalTimeMillis));
     }
 
     /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */
