@@ -21,6 +21,7 @@ final class Follower {
     private long round;
     private long matchedIndex;
     private long acknowledgedIndex;
+    private long lastReplyNanos;
     private boolean isReplyDue;
 
     Follower(RaftState state, RestartRule restartRule, Link link, long catchUpIndex) {
@@ -86,7 +87,12 @@ final class Follower {
             restartRule.onCaughtUp();
             isReplyDue |= restartRule.isTrusted();
         }
-        if (isReplyDue || index > acknowledgedIndex) {
+        // The acknowledgement of a running fsync answers the round too, unless the disk is slow.
+        long nowNanos = state.runtime.getNanoTime();
+        boolean awaitsFsync =
+                index < matchedIndex && nowNanos - lastReplyNanos < state.timeout.getHeartbeatIntervalNanos() / 4;
+        if ((isReplyDue && !awaitsFsync) || index > acknowledgedIndex) {
+            lastReplyNanos = nowNanos;
             isReplyDue = false;
             acknowledgedIndex = index;
             sendReply(stream, true, index);

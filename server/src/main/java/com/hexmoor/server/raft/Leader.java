@@ -103,14 +103,16 @@ final class Leader {
         }
     }
 
-    /** Sends what is due to each follower, and returns the time of the next heartbeat. */
-    long replicate(long nowNanos) {
+    /**
+     * Sends what is due to each follower, and returns the time of the next heartbeat. If expectsAppend, a requested round
+     * waits for that entry and shares its packets; see journal/sequencing-latency.md.
+     */
+    long replicate(long nowNanos, boolean expectsAppend) {
         if (nowNanos >= nextHeartbeatNanos) {
             nextHeartbeatNanos = nowNanos + state.timeout.getHeartbeatIntervalNanos();
             unansweredHeartbeatCount++;
-            isRoundRequested = true;
-        }
-        if (isRoundRequested) {
+            startRound();
+        } else if (isRoundRequested && !expectsAppend) {
             startRound();
         }
         long lastIndex = state.log.getLastIndex();

@@ -207,14 +207,14 @@ public final class Raft {
     }
 
     /** Starts disk writes and sends messages, and returns the time of the next duty cycle at the latest. */
-    public long sendOutput(long nowNanos) {
+    public long sendOutput(long nowNanos, boolean expectsAppend) {
         repair.requestSegment(nowNanos);
         log.getWriter().flush(nowNanos);
         log.evictEntries(getCommitIndex());
         state.sendHeldMessages();
         restartRule.sendQueries(nowNanos);
         if (leader != null) {
-            return leader.replicate(nowNanos);
+            return leader.replicate(nowNanos, expectsAppend);
         }
         if (follower != null) {
             follower.acknowledge();

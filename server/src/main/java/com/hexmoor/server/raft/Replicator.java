@@ -119,7 +119,8 @@ final class Replicator {
                     new SentAppend(sentIndex, byteCount, log.getWriter().getAppendedBytes()));
             bytesInFlight += byteCount;
         }
-        long knownCommitIndex = Math.max(sentCommitIndex, Math.min(sentDurableIndex, getTrustedMatchIndex()));
+        // A trusted follower commits through sentDurableIndex by itself, after its own fsync.
+        long knownCommitIndex = Math.max(sentCommitIndex, isTrusted ? sentDurableIndex : 0);
         if (round > sentRound
                 || Math.min(state.getCommitIndex(), sentIndex) > knownCommitIndex
                 || Math.min(log.getWriter().getDurableIndex(), sentIndex)

@@ -125,7 +125,8 @@ public final class SequencerNode implements Node {
             archiver.uploadState(committedState, nowNanos);
         }
         retention.checkSegments(nowNanos);
-        deadlineNanos = Math.min(deadlineNanos, raft.sendOutput(nowNanos));
+        deadlineNanos =
+                Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
         gateways.sendOutput(nowNanos, !isLogBehindReplica());
