@@ -1,4 +1,5 @@
 package com.hexmoor.cli;
+import java.util.List;
 
 import com.hexmoor.cli.accounts.AccountsCommand;
 import com.hexmoor.cli.bench.BenchCommand;
@@ -36,9 +37,9 @@ import picocli.CommandLine.ScopeType;
         name = "hexmoor",
         versionProvider = Main.Version.class,
         description = "A deterministic, replicated multi-ledger transaction engine.",
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
-            DemoCommand.class,
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(DemoCommand.class,
             ClusterCommand.class,
             LedgerCommand.class,
             InitCommand.class,
@@ -56,9 +57,8 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             LogCommand.class,
             VerifyCommand.class,
-            BenchCommand.class,
-        })
-public final class Main {
+            BenchCommand.class);
+
     @Option(
             names = {"-d", "--directory"},
             paramLabel = "DIRECTORY",
@@ -89,12 +89,22 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Building every subcommand's model takes longer than most commands run, and a node's start does it twice.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }
 
     /** Returns the command, ready to execute; tests may redirect its output. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        var commandLine = new CommandLine(new Main());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, _) -> {
