@@ -53,10 +53,14 @@ final class JvmOptions {
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters live in a mapped file, so a busy disk can stall a safepoint.
-                "-XX:-UsePerfData"));
+                "-XX:-UsePerfData",
+                // Below these thresholds, newly loaded classes and newly compiled code start no full collection.
+                "-XX:MetaspaceSize=128m",
+                "-XX:SweeperThreshold=75"));
         options.addAll(selectCollector(node, heapMebibytes, reservesHeap));
         if (IS_LINUX) {
             options.add("-XX:+UseTransparentHugePages");
+            options.add("-D" + HeapPrefaulter.PROPERTY + "=" + reservesHeap);
         }
         if (!isDedicated) {
             options.add("-XX:ActiveProcessorCount=" + selectCoreCount(node, share));
@@ -72,8 +76,7 @@ final class JvmOptions {
                     "-XX:+UseZGC",
                     "-Xms" + workingMebibytes + "m",
                     // A collection starts near this size, and allocates beyond it while it runs.
-                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m",
-                    reservesHeap ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch");
+                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m");
         }
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
         // A relay's backlog is short-lived objects, which each collection copies, so its collections must be rare.
@@ -85,7 +88,6 @@ final class JvmOptions {
                 // Table segments and filter pages live long, and all replicas of a ledger allocate them together.
                 "-XX:PretenureSizeThreshold=" + (node.role() == Role.RELAY ? "16m" : "200k"),
                 "-Xms" + (reservesHeap ? heapMebibytes : Math.min(heapMebibytes, 2 * youngMebibytes)) + "m",
-                "-D" + HeapPrefaulter.PROPERTY + "=" + (reservesHeap && IS_LINUX),
                 "-Xmn" + youngMebibytes + "m",
                 // Garbage fills whatever is committed, so the default of 40 lets a node grow to 1.7 times its data.
                 "-XX:MinHeapFreeRatio=15",

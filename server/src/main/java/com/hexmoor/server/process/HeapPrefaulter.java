@@ -13,16 +13,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Faults in the Serial collector's heap ahead of its use, on a thread of its own. A virtual machine can take 4 ms for each
+ * Faults in the heap ahead of its use, on a thread of its own. A virtual machine can take 4 ms for each
  * untouched megabyte: in a collection that is a long pause, and with AlwaysPreTouch a start of over a minute. See
  * journal/jvm-settings.md.
  */
 public final class HeapPrefaulter {
-    /** The launcher sets this system property on Linux, when -Xms equals -Xmx so that the heap is one mapping. */
+    /** The launcher sets this system property on Linux, when the initial heap is one mapping: under ZGC, or if -Xms equals -Xmx. */
     public static final String PROPERTY = "hexmoor.prefaultHeap";
 
-    private static final Pattern ANONYMOUS_MAPPING =
-            Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0\\s*");
+    private static final Pattern ANONYMOUS_OR_ZGC_MAPPING =
+            Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) (?:rw-p 0+ 00:00 0\\s*|(rw-s .* /memfd:java_heap.*))");
     private static final int MADV_POPULATE_WRITE = 23;
 
     /** The young generation, which starts the mapping, and then room for what a collection promotes. */
@@ -40,11 +40,11 @@ public final class HeapPrefaulter {
             return;
         }
         for (String line : Files.readAllLines(Path.of("/proc/self/maps"))) {
-            Matcher mapping = ANONYMOUS_MAPPING.matcher(line);
+            Matcher mapping = ANONYMOUS_OR_ZGC_MAPPING.matcher(line);
             if (mapping.matches()) {
                 long address = Long.parseUnsignedLong(mapping.group(1), 16);
                 long length = Long.parseUnsignedLong(mapping.group(2), 16) - address;
-                if (length >= Runtime.getRuntime().maxMemory()) {
+                if (mapping.group(3) != null || length >= Runtime.getRuntime().maxMemory()) {
                     Thread.ofPlatform().daemon().name("heap-prefault").start(() -> prefaultPages(address, length));
                     return;
                 }
