@@ -36,6 +36,14 @@ final class Checkpointer {
         }
     }
 
+    /** A restart executes the operations since the checkpoint, so this many shorten the interval. */
+    private static final long BUSY_OPERATION_COUNT = 100_000;
+
+    private static final int BUSY_INTERVAL_DIVISOR = 5;
+
+    /** A scan takes about 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
+    private static final long MIN_INTERVAL_NANOS_PER_ACCOUNT = 1000;
+
     private final NodeRuntime runtime;
     private final LedgerEngine engine;
     private final History history;
@@ -44,6 +52,7 @@ final class Checkpointer {
     private final long intervalNanos;
     private final int slotBudget;
     private long nextStartNanos;
+    private long nextBusyStartNanos;
     private long checkpointedDecidedCount;
     private long checkpointedOperationPosition;
     private long completedCount;
@@ -100,7 +109,8 @@ final class Checkpointer {
 
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
-        if (attempt == null && nowNanos >= nextStartNanos) {
+        boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
+        if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
                     && engine.getLastOperationPosition() == checkpointedOperationPosition) {
                 scheduleNext();
@@ -113,8 +123,12 @@ final class Checkpointer {
 
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
     private void scheduleNext() {
-        nextStartNanos =
-                runtime.getNanoTime() + intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
+        long busyIntervalNanos = Math.clamp(
+                engine.getAccountCount() * MIN_INTERVAL_NANOS_PER_ACCOUNT, intervalNanos / BUSY_INTERVAL_DIVISOR, intervalNanos);
+        long delayNanos = intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
+        long nowNanos = runtime.getNanoTime();
+        nextStartNanos = nowNanos + delayNanos;
+        nextBusyStartNanos = nowNanos + (long) ((double) delayNanos * busyIntervalNanos / intervalNanos);
     }
 
     private final class Attempt {
