@@ -1,5 +1,4 @@
 package com.hexmoor.cli;
-import java.util.List;
 
 import com.hexmoor.cli.accounts.AccountsCommand;
 import com.hexmoor.cli.bench.BenchCommand;
@@ -24,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -39,7 +39,8 @@ import picocli.CommandLine.ScopeType;
         description = "A deterministic, replicated multi-ledger transaction engine.",
         synopsisSubcommandLabel = "COMMAND")
 public final class Main {
-    private static final List<Class<?>> SUBCOMMANDS = List.of(DemoCommand.class,
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoCommand.class,
             ClusterCommand.class,
             LedgerCommand.class,
             InitCommand.class,
@@ -91,7 +92,8 @@ public final class Main {
     public static void main(String[] arguments) {
         // Building every subcommand's model takes longer than most commands run, and a node's start does it twice.
         List<Class<?>> named = SUBCOMMANDS.stream()
-                .filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
         System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }

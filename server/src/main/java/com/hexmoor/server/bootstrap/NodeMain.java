@@ -5,7 +5,6 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.ClusterValidator;
-import com.hexmoor.server.config.Role;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.SyncFailure;
@@ -68,10 +67,7 @@ public final class NodeMain {
                 files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
         process.start(NodeFactory::createNode);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
-        if (process.getSelf().role() == Role.SEQUENCER) {
-            SequencerWarmUp.runFailovers();
-        }
-        LayoutWarmUp.runChanges();
+        NodeWarmUp.prepareNode(process);
         process.getRemoval().join();
         log.log(Level.INFO, "node_removed");
         System.exit(0);

@@ -49,6 +49,7 @@ import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +73,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final int ioThreadCount;
     private final Transport transport;
     private final NodeLoop loop;
+    private final ControlClient control;
     private final MetricRegistry metrics = new MetricRegistry();
 
     /** Nodes draw session ids and token secrets from it. */
@@ -79,6 +81,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
 
     private final Membership membership;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
+
+    /** Set while a gateway has not bound its client port. */
+    private volatile @Nullable Runnable clientPortBinder;
 
     /** @param onFatalError must stop the process, except in tests */
     NodeProcess(
@@ -108,12 +113,12 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
         transport.setCluster(membership.getCluster());
         loop = transport.getLoop();
+        control = new ControlClient(transport);
     }
 
-    /** Binds the ports, and then creates the node on its thread. */
+    /** Binds all ports but that of {@link #acceptClients}, and then creates the node on its thread. */
     void start(Function<NodeRuntime, Node> nodeFactory) {
         ClientConnector connector = InProcessLink.createConnector(loop, this);
-        var control = new ControlClient(transport);
         var tokens = new TokenChecker(transport, self, connector, control);
         var controlServer = new ControlServer(loop, this::getStatus, tokens);
         transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
@@ -142,6 +147,21 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         });
     }
 
+    /** Binds a gateway's client port; until then it is not ready. Does nothing on other nodes. */
+    void acceptClients() {
+        Runnable binder = clientPortBinder;
+        if (binder != null) {
+            binder.run();
+            clientPortBinder = null;
+            log(Level.INFO, "accepting_clients");
+        }
+    }
+
+    /** Returns the status of the node's logic, which ignores the client port. It blocks, so the node thread must not call it. */
+    NodeStatus readNodeStatus() {
+        return loop.compute(() -> getNode().getStatus()).join();
+    }
+
     /** Asks the node to stop; the future completes after its last messages have been passed to the sockets. */
     CompletableFuture<Boolean> shutDown() {
         var stopped = new CompletableFuture<Boolean>();
@@ -153,6 +173,10 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     void close() throws IOException, InterruptedException {
         transport.close();
         disk.close();
+    }
+
+    ControlClient getControl() {
+        return control;
     }
 
     NodeLoop getLoop() {
@@ -178,7 +202,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
             HttpConnection.install(channel, routes, resources, log);
         });
         if (isGateway) {
-            transport.listenForClients(connections, budget, this);
+            clientPortBinder = () -> transport.listenForClients(connections, budget, this);
         }
     }
 
@@ -210,7 +234,15 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     private NodeStatus getStatus() {
-        return getNode().getStatus();
+        NodeStatus status = getNode().getStatus();
+        return clientPortBinder == null || !status.ready()
+                ? status
+                : new NodeStatus(
+                        false,
+                        false,
+                        status.position(),
+                        List.of(),
+                        List.of("it is warming up, and accepts no client yet"));
     }
 
     @Override

@@ -3,14 +3,15 @@ package com.hexmoor.server.bootstrap;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,24 +21,23 @@ import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One node of a group that runs on the caller's thread: its links are in memory, and its disk discards all writes. */
+/** One node of a group that runs on the caller's thread: its links and its disk are in memory. */
 final class ScratchRuntime implements NodeRuntime {
     private static final long MEMORY_BYTES = 64 << 20;
-    private static final long STEP_NANOS = 1_000_000;
+    private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** The nodes, their pending events and their clock. */
     static final class Group {
         private final ClusterConfig cluster;
         private final Map<Integer, Node> nodes = new TreeMap<>();
         private final ArrayDeque<Runnable> events = new ArrayDeque<>();
-        private final RandomGenerator random = new SplittableRandom(1);
         private long nowNanos = 1_000_000_000;
 
         Group(ClusterConfig cluster) {
             this.cluster = cluster;
         }
 
-        NodeRuntime createRuntime(int nodeIndex) {
+        ScratchRuntime createRuntime(int nodeIndex) {
             return new ScratchRuntime(this, nodeIndex);
         }
 
@@ -46,9 +46,17 @@ final class ScratchRuntime implements NodeRuntime {
             return nodes;
         }
 
-        /** Advances the clock by a millisecond, delivers the pending events, and lets each node work. */
+        void setNanoTime(long nanos) {
+            nowNanos = nanos;
+        }
+
         void runStep() {
-            nowNanos += STEP_NANOS;
+            runStep(1);
+        }
+
+        /** Advances the clock, delivers the pending events, and lets each node work. */
+        void runStep(int stepMillis) {
+            nowNanos += stepMillis * NANOS_PER_MILLI;
             while (!events.isEmpty()) {
                 events.removeFirst().run();
             }
@@ -58,10 +66,33 @@ final class ScratchRuntime implements NodeRuntime {
 
     private final Group group;
     private final int selfIndex;
+    private final RandomGenerator random;
+    private final Disk disk = new MemoryDisk();
+    private final WorkerPool workers = new ThreadedWorkerPool(1);
+
+    /** In the order in which the node opened them or first got a message. */
+    private final List<MemoryLink> links = new ArrayList<>();
 
     private ScratchRuntime(Group group, int selfIndex) {
         this.group = group;
         this.selfIndex = selfIndex;
+        random = new SplittableRandom(selfIndex);
+    }
+
+    long getSentBytes() {
+        return links.stream().mapToLong(link -> link.sentBytes).sum();
+    }
+
+    int findLinkIndex(Link link) {
+        if (!links.contains(link)) {
+            links.add((MemoryLink) link);
+        }
+        return links.indexOf(link);
+    }
+
+    /** Returns the counterpart of the link that had linkIndex in a recorded run. */
+    Link getOrAcceptLink(int linkIndex, int peer) {
+        return linkIndex < links.size() ? links.get(linkIndex) : connect(peer);
     }
 
     @Override
@@ -81,22 +112,23 @@ final class ScratchRuntime implements NodeRuntime {
 
     @Override
     public long getEpochMillis() {
-        return group.nowNanos / STEP_NANOS;
+        return group.nowNanos / NANOS_PER_MILLI;
     }
 
     @Override
     public RandomGenerator getRandom() {
-        return group.random;
+        return random;
     }
 
     @Override
     public Link connect(int peer) {
-        return new MemoryLink(peer, null);
+        links.add(new MemoryLink(peer, null));
+        return links.getLast();
     }
 
     @Override
     public Disk getDisk() {
-        return new NullDisk();
+        return disk;
     }
 
     @Override
@@ -106,7 +138,7 @@ final class ScratchRuntime implements NodeRuntime {
 
     @Override
     public WorkerPool getWorkers() {
-        throw new UnsupportedOperationException("a scratch node has no workers");
+        return workers;
     }
 
     @Override
@@ -123,6 +155,7 @@ final class ScratchRuntime implements NodeRuntime {
     private final class MemoryLink implements Link {
         private final int peer;
         private final MemoryLink remote;
+        private long sentBytes;
 
         MemoryLink(int peer, @Nullable MemoryLink remote) {
             this.peer = peer;
@@ -136,6 +169,7 @@ final class ScratchRuntime implements NodeRuntime {
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
+            sentBytes += length;
             var message = new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length));
             Node receiver = group.nodes.get(peer);
             if (receiver != null) {
@@ -152,62 +186,6 @@ final class ScratchRuntime implements NodeRuntime {
         public boolean isOpen() {
             return true;
         }
-
-        @Override
-        public void close() {}
-    }
-
-    private static final class NullDisk implements Disk, DiskFile {
-        @Override
-        public DiskFile open(String path) {
-            return this;
-        }
-
-        @Override
-        public boolean exists(String path) {
-            return false;
-        }
-
-        @Override
-        public List<String> list(String directory) {
-            return List.of();
-        }
-
-        @Override
-        public void rename(String source, String target) {}
-
-        @Override
-        public void link(String source, String target) {}
-
-        @Override
-        public void delete(String path) {}
-
-        @Override
-        public void syncDirectory(String directory) {}
-
-        @Override
-        public long getFreeBytes() {
-            return Integer.MAX_VALUE;
-        }
-
-        @Override
-        public long getSize() {
-            return 0;
-        }
-
-        @Override
-        public int read(long fileOffset, byte[] target, int offset, int length) {
-            return 0;
-        }
-
-        @Override
-        public void write(long fileOffset, byte[] source, int offset, int length) {}
-
-        @Override
-        public void truncate(long size) {}
-
-        @Override
-        public void sync() {}
 
         @Override
         public void close() {}

@@ -6,6 +6,7 @@ import com.hexmoor.server.process.net.LinkPurpose;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeStatus;
 import java.nio.channels.ClosedChannelException;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,12 @@ public final class ControlClient {
 
     public ControlClient(Transport transport) {
         this.transport = transport;
+    }
+
+    /** Returns the status of the node with index peer, or fails when the link closes. Thread-safe. */
+    public CompletableFuture<NodeStatus> readStatus(int peer) {
+        return sendRequest(peer, new ByteWriter().writeByte(ControlProtocol.GET_STATUS))
+                .thenApply(ControlProtocol::decodeStatus);
     }
 
     /** Returns the reply's body, or fails when the link closes. Thread-safe. */

@@ -1,6 +1,5 @@
 package com.hexmoor.server.monitoring;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.NodeConfig;
@@ -43,13 +42,11 @@ public final class StatusCollector {
     }
 
     static ClusterStatus collect(ClusterConfig cluster, ControlClient control) throws InterruptedException {
-        ByteWriter request = new ByteWriter().writeByte(ControlProtocol.GET_STATUS);
         List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
         BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
         List<NodeConfig> nodes = cluster.findActiveNodes();
         for (NodeConfig node : nodes) {
-            CompletableFuture<NodeStatus> reply =
-                    control.sendRequest(node.index(), request).thenApply(ControlProtocol::decodeStatus);
+            CompletableFuture<NodeStatus> reply = control.readStatus(node.index());
             reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);
         }

@@ -124,7 +124,9 @@ final class Checkpointer {
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
     private void scheduleNext() {
         long busyIntervalNanos = Math.clamp(
-                engine.getAccountCount() * MIN_INTERVAL_NANOS_PER_ACCOUNT, intervalNanos / BUSY_INTERVAL_DIVISOR, intervalNanos);
+                engine.getAccountCount() * MIN_INTERVAL_NANOS_PER_ACCOUNT,
+                intervalNanos / BUSY_INTERVAL_DIVISOR,
+                intervalNanos);
         long delayNanos = intervalNanos / 2 + runtime.getRandom().nextLong(intervalNanos);
         long nowNanos = runtime.getNanoTime();
         nextStartNanos = nowNanos + delayNanos;

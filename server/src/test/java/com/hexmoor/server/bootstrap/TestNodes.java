@@ -161,6 +161,7 @@ final class TestNodes {
                 fatalErrors::add);
         processes.add(node.process);
         node.process.start(_ -> node);
+        node.process.acceptClients();
         return node;
     }
 

@@ -1,0 +1,78 @@
+package com.hexmoor.server.bootstrap;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LedgerLists;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.runtime.Link;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Has the JVM compile a gateway's code before clients arrive: no other zone hides a slow gateway. It records a gateway in a
+ * small scratch cluster, and then replays only that gateway, so that little of the other roles is compiled. See
+ * journal/node-restarts.md.
+ */
+final class GatewayWarmUp {
+    private static final int IDLE_STEP_MILLIS = 10;
+    private static final int MAX_IDLE_STEP_COUNT = 1000;
+    private static final int LOAD_STEP_COUNT = 200;
+    private static final int STOP_STEP_COUNT = 10;
+    private static final int MAX_TRANSFERS_PER_STEP = 32;
+    private static final int REPLAY_COUNT = 60;
+
+    private GatewayWarmUp() {}
+
+    /** Returns the number of operations that the scratch cluster committed. */
+    static long runTransfers() {
+        ClusterConfig cluster = new Topology(LedgerLists.createDefaults(4), 1, 1, 0)
+                .createCluster(
+                        new UUID(0, 0),
+                        TokenSecrets.hashSecret(ScratchClient.TOKEN),
+                        new Settings(Map.of("chunk_copy_min_bytes", "512", "log_segment_bytes", "65536")));
+        var group = new ScratchRuntime.Group(cluster);
+        for (NodeConfig node : cluster.nodes()) {
+            // Two zones are a majority of each ledger.
+            if (node.role() == Role.SEQUENCER || (node.role() != Role.GATEWAY && node.zone() < 2)) {
+                group.getNodes().put(node.index(), NodeFactory.createNode(group.createRuntime(node.index())));
+            }
+        }
+        int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();
+        var gateway = new InputRecorder(group.createRuntime(gatewayIndex));
+        group.getNodes().put(gatewayIndex, gateway);
+        runUntil(
+                group,
+                "the gateway is ready",
+                () -> gateway.getStatus().problems().isEmpty());
+
+        var client = new ScratchClient(group.createRuntime(Link.CLIENT), gatewayIndex);
+        group.getNodes().put(Link.CLIENT, client);
+        client.openAccounts();
+        runUntil(group, "an account is open", () -> client.getCommittedCount() > 0);
+        for (int step = 0; step < LOAD_STEP_COUNT + STOP_STEP_COUNT; step++) {
+            if (step == LOAD_STEP_COUNT) {
+                gateway.shutDown(() -> {});
+            }
+            client.sendCalls(1 + step % MAX_TRANSFERS_PER_STEP);
+            group.runStep();
+        }
+        for (int replay = 0; replay < REPLAY_COUNT; replay++) {
+            gateway.replayInputs();
+        }
+        return client.getCommittedCount();
+    }
+
+    private static void runUntil(ScratchRuntime.Group group, String description, BooleanSupplier condition) {
+        for (int step = 0; !condition.getAsBoolean(); step++) {
+            if (step == MAX_IDLE_STEP_COUNT) {
+                throw new IllegalStateException("timed out after step=" + step + ", waiting until " + description);
+            }
+            group.runStep(IDLE_STEP_MILLIS);
+        }
+    }
+}
