@@ -11,37 +11,11 @@ import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.List;
 
-/** Pages of the published order: each ledger's part on a replica, and their merge on a gateway. */
+/** Pages of the published order, which a gateway merges from the part of each ledger. */
 final class LogPages {
-    private static final int MAX_PART_BYTES = 4 << 20;
     private static final int MAX_PAGE_BYTES = 8 << 20;
 
     private LogPages() {}
-
-    /** Answers a {@link Query.Log}. Every operation through toPosition must be decided. */
-    static Reply readPart(HistoryScanner scanner, int ledger, long fromPosition, long toPosition) {
-        var page = new RecordPage.Builder();
-        var in = new ByteReader();
-        var participants = new int[Operation.MAX_PARTICIPANTS];
-        HistoryRecord record = scanner.record;
-        boolean found = scanner.seekPosition(fromPosition);
-        for (; found && record.position <= toPosition; found = scanner.next()) {
-            in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-            OperationCodec.decodeParticipants(in, participants);
-            if (participants[0] != ledger) {
-                continue;
-            }
-            if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT) {
-                record.outcome = scanner.readOriginalOutcome();
-                record.outcome = Outcome.resolveRepeat(RecordDecoder.getDecidedOutcome(record));
-            }
-            addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
-            if (page.getByteCount() >= MAX_PART_BYTES) {
-                return new Reply.Records(record.position, List.of(), page.buildPage());
-            }
-        }
-        return new Reply.Records(toPosition, List.of(), page.buildPage());
-    }
 
     static void addRecord(HistoryRecord record, long originalPosition, RecordPage.Builder page) {
         page.addRecord(

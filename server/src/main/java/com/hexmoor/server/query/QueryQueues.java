@@ -15,6 +15,7 @@ public final class QueryQueues {
     // These threads mostly wait, so their working memory limits them, and not the cores.
     private static final int MAX_ARCHIVE_QUEUES = 4;
     private static final long HEAP_BYTES_PER_ARCHIVE_QUEUE = 512 << 20;
+    private static final int RECORD_QUEUE_COUNT = 16;
 
     final BackgroundQueue statementQueue;
     final BackgroundQueue snapshotQueue;
@@ -25,6 +26,9 @@ public final class QueryQueues {
     final QueuePool archiveQueues;
     final QueryPermits archivePermits;
 
+    /** For reads of single records, each of which may wait for the archive. */
+    final QueuePool recordQueues;
+
     private final List<BackgroundQueue> pageQueues;
     private int pageQueueIndex;
 
@@ -34,6 +38,7 @@ public final class QueryQueues {
         int archiveQueueCount =
                 Math.clamp(runtime.getMemoryBytes() / HEAP_BYTES_PER_ARCHIVE_QUEUE, 1, MAX_ARCHIVE_QUEUES);
         archiveQueues = new QueuePool(runtime, "query-archive", archiveQueueCount);
+        recordQueues = new QueuePool(runtime, "query-record", RECORD_QUEUE_COUNT);
         archivePermits = new QueryPermits(archiveQueueCount);
         pageQueues = Stream.generate(() -> runtime.createBackgroundQueue("query-page"))
                 .limit(Math.min(MAX_PAGE_QUEUES, runtime.getWorkers().getWorkerCount()))

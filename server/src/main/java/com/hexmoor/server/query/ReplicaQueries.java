@@ -147,10 +147,7 @@ public final class ReplicaQueries {
                         scanner -> readStatement(scanner, statement, decidedPosition, pending.readsArchive));
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
-                answerInBackground(
-                        pending,
-                        queues.choosePageQueue(),
-                        scanner -> LogPages.readPart(scanner, ledger, log.fromPosition(), toPosition));
+                new LogPartReader(runtime, view, queues, pending, log.fromPosition(), toPosition, cause -> failUnavailable(pending, cause)).startReading();
             }
             case Query.PositionAt search ->
                 answerInBackground(
@@ -276,7 +273,7 @@ public final class ReplicaQueries {
         if (isDecided && !history.isInMemory(position)) {
             answerInBackground(
                     pending,
-                    position > history.getLocalPosition() ? queues.choosePageQueue() : queues.statementQueue,
+                    position > history.getLocalPosition() ? queues.choosePageQueue() : queues.recordQueues.chooseQueue(),
                     scanner -> createLookupReply(pending, scanner.readRecord(position)));
             return;
         }

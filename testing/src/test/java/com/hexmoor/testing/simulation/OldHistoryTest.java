@@ -1,4 +1,8 @@
 package com.hexmoor.testing.simulation;
+import java.util.Collections;
+import java.util.stream.Gatherers;
+import java.util.Random;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +30,7 @@ class OldHistoryTest {
             "archive_interval_millis", "500",
             "history_segment_bytes", "4096",
             "history_local_bytes", "0",
+            "history_page_bytes", "4096",
             "checkpoint_interval_millis", "500",
             "common_checkpoint_positions", "256"));
     private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
@@ -101,6 +106,27 @@ class OldHistoryTest {
         intact.forEach(archive.getObjects()::putIfAbsent);
         cluster.requireFinished(30 * SECOND);
         audit.auditCluster();
+    }
+
+    @Test
+    void logPagesWithThousandsOfArchivedOriginalsAreAnsweredInBoundedTime() {
+        var shuffled = new ArrayList<>(log.subList(500, 2500));
+        Collections.shuffle(shuffled, new Random(1));
+        shuffled.stream().map(LogEntry::operation).gather(Gatherers.windowFixed(100)).forEach(batch -> {
+            cluster.workload.submitOperations(cluster.workload.getAdmin(), batch);
+            cluster.requireFinished(10 * SECOND);
+        });
+        List<LogEntry> expected = audit.auditCluster();
+        assertThat(expected).hasSizeGreaterThanOrEqualTo(log.size() + shuffled.size());
+        restartReplicas();
+        archive.setCallNanos(20 * MILLISECOND);
+        long startNanos = cluster.context.getScheduler().getNowNanos();
+
+        assertThat(send(new Request.ReadLog(log.size() + 1L, shuffled.size()))).isInstanceOf(Reply.Records.class);
+
+        assertThat(cluster.context.getScheduler().getNowNanos() - startNanos).isLessThan(10 * SECOND);
+        archive.setCallNanos(5 * MILLISECOND);
+        assertThat(audit.readLog().subList(0, expected.size())).isEqualTo(expected);
     }
 
     /** Empties the caches. */

@@ -1,4 +1,5 @@
 package com.hexmoor.server.storage.history;
+import java.util.Comparator;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
@@ -80,9 +81,12 @@ final class HistoryFetches {
                         record.originalTimeMillis));
             }
         }
+        // In this order, each block of originals is read once.
+        found.sort(Comparator.comparingLong(FoundOutcome::originalPosition));
         found.replaceAll(item -> item.outcome == Outcome.REPEAT && item.originalPosition > skippedPosition
                 ? resolveRepeat(scanner, item)
                 : item);
+        found.sort(Comparator.comparingLong(FoundOutcome::position));
         return found;
     }
 

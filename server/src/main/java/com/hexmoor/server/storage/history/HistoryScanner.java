@@ -47,6 +47,11 @@ public final class HistoryScanner {
         return endMark.position();
     }
 
+    /** Returns the end of the records that are in files, and no longer in memory only. */
+    public long getWrittenPosition() {
+        return writtenPosition;
+    }
+
     public long getSealedPosition() {
         return sealed.lastPosition();
     }
@@ -71,7 +76,7 @@ public final class HistoryScanner {
 
     /** Moves in either direction to the first record at or after position; returns false if there is none. */
     public boolean seekPosition(long position) {
-        if (index < 0 || position < block.getPosition(0) || position > block.getLastPosition()) {
+        if (!isInCurrentBlock(position)) {
             index = -1;
             if (!loadBlock(reader, Math.max(1, position))) {
                 record.position = Math.max(0, position - 1);
@@ -81,6 +86,11 @@ public final class HistoryScanner {
         index = block.findIndex(position);
         block.loadRecord(index, record);
         return true;
+    }
+
+    /** Returns whether moving to position needs no read. */
+    public boolean isInCurrentBlock(long position) {
+        return index >= 0 && position >= block.getPosition(0) && position <= block.getLastPosition();
     }
 
     /** Moves to the record at position, which must exist, and returns {@link #record}. */
