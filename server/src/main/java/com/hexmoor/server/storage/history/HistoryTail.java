@@ -1,4 +1,5 @@
 package com.hexmoor.server.storage.history;
+import com.hexmoor.server.runtime.SettingConflictException;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -89,7 +90,7 @@ final class HistoryTail {
             long storedBytes = frames.getFirst().readVarint();
             // A replica that is rebuilt with another size would cut other segments than those in the archive.
             if (storedBytes != segmentBytes) {
-                throw new IllegalArgumentException("history_segment_bytes=%d cannot change: %s was created with %d"
+                throw new SettingConflictException("history_segment_bytes=%d cannot change: %s was created with %d"
                         .formatted(configuredBytes, journalPath, storedBytes));
             }
         }
