@@ -11,8 +11,10 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.backup.LedgerBackup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,11 +26,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Creates a cluster from the archive of a lost one. */
@@ -37,6 +41,7 @@ import picocli.CommandLine.Spec;
         description = "Create a new cluster at the last complete position of an archive, and print that position.")
 public final class RestoreCommand implements Callable<Integer> {
     private static final int RECORD_PIECE_BYTES = 1 << 20;
+    private static final int CONCURRENT_COPY_COUNT = 16;
 
     @Spec
     CommandSpec command;
@@ -46,10 +51,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--from",
-            required = true,
             paramLabel = "ARCHIVE_URL",
             description = "The archive_url of the old cluster, which is only read.")
-    String sourceUrl;
+    String sourceUrl = "";
 
     @Option(names = "--cluster", paramLabel = "ID", description = "The old cluster's id, if the archive holds several.")
     @Nullable
@@ -74,10 +78,87 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Override a setting of the old cluster, such as archive_url; repeatable.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
+    @Option(
+            names = "--defer-copy",
+            description =
+                    "Exit once the new cluster can start. It needs the old archive until restore --resume has succeeded.")
+    boolean defersCopy;
+
+    @Option(
+            names = "--resume",
+            description = "Finish the deferred or interrupted copy of the old history, in place of --from.")
+    boolean resumesCopy;
+
     @Override
     public Integer call() throws IOException {
-        Archive source = Archives.openCluster(sourceUrl, findSourceId());
-        var backup = new ClusterBackup(source);
+        boolean describesCluster =
+                !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy;
+        if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(), "give either --from ARCHIVE_URL, or --resume with no option but -d");
+        }
+        if (!resumesCopy) {
+            createCluster();
+        }
+        var files = new ClusterFiles(directory.getPath());
+        Archive target = openTarget(ClusterToml.read(files.getClusterFile()), files);
+        RestoreSource source = RestoreSource.read(target);
+        if (source == null) {
+            throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore");
+        }
+        String resumeCommand = "hexmoor restore --resume -d " + directory.getPath();
+        if (defersCopy) {
+            printProgress("the new cluster needs " + source.url() + " until " + resumeCommand + " has succeeded");
+            return 0;
+        }
+        if (!source.isCopied()) {
+            printProgress("copying the older history, while the cluster can already run; keep " + source.url()
+                    + " until this ends, and run " + resumeCommand + " if it fails");
+            copyInheritedObjects(source, target);
+        }
+        printProgress("the new cluster no longer needs the old cluster's objects in " + source.url());
+        return 0;
+    }
+
+    private static void copyInheritedObjects(RestoreSource source, Archive target) {
+        Archive old = Archives.openCluster(source.url(), source.clusterId());
+        source.listKeys(old)
+                .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, key -> {
+                    RestoreSource.copyObject(key, old, target);
+                    return key;
+                }))
+                .forEach(_ -> {});
+        // A deleted or unmounted archive would seem to have nothing left to copy.
+        if (old.getSize(ArchivedState.KEY) == Archive.ABSENT) {
+            throw new IllegalArgumentException(
+                    "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
+        }
+        source.completeCopy(target);
+    }
+
+    private static Archive openTarget(ClusterConfig cluster, ClusterFiles files) {
+        Archive target = Archives.openOwnObjects(cluster, files.directory());
+        if (target == null) {
+            throw new IllegalArgumentException("a restored cluster needs an archive_url");
+        }
+        return target;
+    }
+
+    private void printProgress(String text) {
+        command.commandLine().getErr().println(text);
+        command.commandLine().getErr().flush();
+    }
+
+    private String getAbsoluteSourceUrl() {
+        return ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source
+                ? "file:" + Path.of(source.path()).toAbsolutePath()
+                : sourceUrl;
+    }
+
+    /** Takes a time that does not depend on the length of the history. */
+    private void createCluster() throws IOException {
+        UUID oldId = findSourceId();
+        var backup = new ClusterBackup(Archives.openCluster(sourceUrl, oldId));
         ClusterConfig old = ClusterToml.parse(backup.getConfiguration(), ArchivedState.KEY);
         List<String> ledgers = old.ledgers().subList(0, backup.getLedgers().size());
         long position = backup.getPosition();
@@ -97,31 +178,21 @@ public final class RestoreCommand implements Callable<Integer> {
                     tokenHash,
                     createSettings(old.settings(), position, isLocal, files));
             ClusterValidator.validate(cluster);
-            Archive target = Archives.openConfigured(cluster, files.directory());
-            if (target == null) {
-                throw new IllegalArgumentException("a restored cluster needs an archive_url");
-            }
-            command.commandLine()
-                    .getErr()
-                    .println("copying " + ledgers.size() + " ledgers to the new cluster's archive");
-            long timeMillis = backup.getLedgers().parallelStream()
-                    .mapToLong(ledger -> ledger.copyTo(target, position, RECORD_PIECE_BYTES))
-                    .max()
-                    .orElseThrow();
-            backup.copyTokens(target, timeMillis);
-            command.commandLine()
-                    .getErr()
-                    .println("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
+            Archive target = openTarget(cluster, files);
+            printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive");
+            List<LedgerBackup.CopiedImage> images = backup.getLedgers().parallelStream()
+                    .map(ledger -> ledger.copyImage(target, position, RECORD_PIECE_BYTES))
+                    .toList();
+            long timeMillis = backup.completeImages(target, images, getAbsoluteSourceUrl(), oldId);
+            printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
             return cluster;
         });
         command.commandLine().getOut().println("restored at position " + position);
-        command.commandLine()
-                .getErr()
-                .println("wrote " + directory.getPath()
-                        + (isLocal
-                                ? "; start it with hexmoor cluster start"
-                                : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
-        return 0;
+        command.commandLine().getOut().flush();
+        printProgress("wrote " + directory.getPath()
+                + (isLocal
+                        ? "; start it with hexmoor cluster start"
+                        : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
     }
 
     private UUID findSourceId() {
@@ -167,13 +238,10 @@ public final class RestoreCommand implements Callable<Integer> {
     private Settings createSettings(Settings old, long position, boolean isLocal, ClusterFiles files) {
         Map<String, String> values = new TreeMap<>(old.values());
         values.remove("trusted_sequencers");
-        switch (ArchiveUrl.parse(sourceUrl)) {
-            case ArchiveUrl.Directory _ when isLocal -> values.remove("archive_url");
-            case ArchiveUrl.Directory source ->
-                values.put(
-                        "archive_url",
-                        "file:" + Path.of("").resolve(source.path()).toAbsolutePath());
-            case ArchiveUrl.Bucket _ -> values.put("archive_url", sourceUrl);
+        if (isLocal && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory) {
+            values.remove("archive_url");
+        } else {
+            values.put("archive_url", getAbsoluteSourceUrl());
         }
         values.putAll(overrides);
         values.put("restored_position", Long.toString(position));

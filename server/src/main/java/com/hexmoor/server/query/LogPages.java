@@ -1,14 +1,9 @@
 package com.hexmoor.server.query;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.storage.history.HistoryRecord;
-import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.List;
 
 /** Pages of the published order, which a gateway merges from the part of each ledger. */

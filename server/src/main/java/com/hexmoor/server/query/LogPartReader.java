@@ -1,23 +1,24 @@
 package com.hexmoor.server.query;
+
 import com.hexmoor.protocol.codec.ByteReader;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.HashMap;
-import com.hexmoor.server.storage.history.HistoryRecord;
-import com.hexmoor.server.storage.history.HistoryScanner;
-import com.hexmoor.server.storage.history.HistoryUnavailableException;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import com.hexmoor.server.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
-import java.util.Optional;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.history.HistoryUnavailableException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one {@link Query.Log} on a replica. A repeat's outcome is in its original's record, which can be anywhere in the
@@ -50,7 +51,13 @@ final class LogPartReader {
     private int runningTaskCount;
 
     /** Every operation through toPosition must be decided. */
-    LogPartReader(NodeRuntime runtime, ReplicaView view, QueryQueues queues, PendingQuery pending, long fromPosition, long toPosition,
+    LogPartReader(
+            NodeRuntime runtime,
+            ReplicaView view,
+            QueryQueues queues,
+            PendingQuery pending,
+            long fromPosition,
+            long toPosition,
             Consumer<HistoryUnavailableException> onUnavailable) {
         this.runtime = runtime;
         this.view = view;
@@ -67,12 +74,13 @@ final class LogPartReader {
     }
 
     private void startScan(boolean isFirstScan) {
-        view.getHistory().scan(
-                pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.choosePageQueue(),
-                scanner -> Optional.ofNullable(pending.isFinished() ? null : readPart(scanner, isFirstScan))
-                        .map(part -> pending.encodeAnswer(() -> part)),
-                answer -> answer.ifPresentOrElse(pending::finish, () -> startRound(2 * TASKS_PER_ROUND)),
-                onUnavailable);
+        view.getHistory()
+                .scan(
+                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.choosePageQueue(),
+                        scanner -> Optional.ofNullable(pending.isFinished() ? null : readPart(scanner, isFirstScan))
+                                .map(part -> pending.encodeAnswer(() -> part)),
+                        answer -> answer.ifPresentOrElse(pending::finish, () -> startRound(2 * TASKS_PER_ROUND)),
+                        onUnavailable);
     }
 
     /** Returns null if the first scan leaves originals unread. */
@@ -99,7 +107,9 @@ final class LogPartReader {
             LogPages.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
             endPosition = page.getByteCount() >= MAX_PART_BYTES ? record.position : endPosition;
         }
-        return isFirstScan && !unreadOriginals.isEmpty() ? null : new Reply.Records(endPosition, List.of(), page.buildPage());
+        return isFirstScan && !unreadOriginals.isEmpty()
+                ? null
+                : new Reply.Records(endPosition, List.of(), page.buildPage());
     }
 
     /** Sets the outcome of the scanner's current record, and returns false instead if its original is unread. */
@@ -124,16 +134,18 @@ final class LogPartReader {
         List<List<Long>> groups = unreadOriginals.stream()
                 .limit(originalCount)
                 .sorted()
-                .gather(Gatherers.windowFixed(Math.ceilDiv(Math.min(originalCount, unreadOriginals.size()), TASKS_PER_ROUND)))
+                .gather(Gatherers.windowFixed(
+                        Math.ceilDiv(Math.min(originalCount, unreadOriginals.size()), TASKS_PER_ROUND)))
                 .toList();
         runningTaskCount = groups.size();
         for (List<Long> positions : groups) {
-            view.getHistory().scanThrough(
-                    positions.getLast(),
-                    queues.recordQueues.chooseQueue(),
-                    scanner -> readOutcomes(scanner, positions),
-                    outcomes -> finishTask(outcomes, originalCount),
-                    onUnavailable);
+            view.getHistory()
+                    .scanThrough(
+                            positions.getLast(),
+                            queues.recordQueues.chooseQueue(),
+                            scanner -> readOutcomes(scanner, positions),
+                            outcomes -> finishTask(outcomes, originalCount),
+                            onUnavailable);
         }
     }
 

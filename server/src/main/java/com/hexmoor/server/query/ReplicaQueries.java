@@ -137,7 +137,6 @@ public final class ReplicaQueries {
         if (!isReady || !tryAcquirePermit(pending)) {
             return false;
         }
-        int ledger = view.getLedger();
         switch (pending.query) {
             case Query.Lookup lookup -> startLookup(pending, lookup);
             case Query.Statement statement ->
@@ -147,7 +146,15 @@ public final class ReplicaQueries {
                         scanner -> readStatement(scanner, statement, decidedPosition, pending.readsArchive));
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
-                new LogPartReader(runtime, view, queues, pending, log.fromPosition(), toPosition, cause -> failUnavailable(pending, cause)).startReading();
+                new LogPartReader(
+                                runtime,
+                                view,
+                                queues,
+                                pending,
+                                log.fromPosition(),
+                                toPosition,
+                                cause -> failUnavailable(pending, cause))
+                        .startReading();
             }
             case Query.PositionAt search ->
                 answerInBackground(
@@ -273,7 +280,9 @@ public final class ReplicaQueries {
         if (isDecided && !history.isInMemory(position)) {
             answerInBackground(
                     pending,
-                    position > history.getLocalPosition() ? queues.choosePageQueue() : queues.recordQueues.chooseQueue(),
+                    position > history.getLocalPosition()
+                            ? queues.choosePageQueue()
+                            : queues.recordQueues.chooseQueue(),
                     scanner -> createLookupReply(pending, scanner.readRecord(position)));
             return;
         }

@@ -13,6 +13,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class StateArchiver {
     private long nextVerifyNanos;
     private long nextAttemptNanos;
     private @Nullable String failure;
+
+    /** As of the last upload. */
+    private volatile @Nullable RestoreSource restoreSource;
 
     StateArchiver(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -111,6 +115,9 @@ public final class StateArchiver {
                     String configuration = ClusterToml.format(cluster);
                     new ArchivedState(position, cluster.layout(), configuration, tokens).write(store);
                     replaceIfDifferent(store, CONFIGURATION_KEY, configuration.getBytes(StandardCharsets.UTF_8));
+                    if (restoredPosition > 0) {
+                        restoreSource = RestoreSource.read(store);
+                    }
                     return tokens;
                 },
                 uploaded -> {
@@ -120,6 +127,14 @@ public final class StateArchiver {
                     uploadedLayoutVersion = cluster.layout().version();
                     nextVerifyNanos = nowNanos + VERIFY_INTERVAL_NANOS;
                 });
+    }
+
+    List<String> listWarnings() {
+        RestoreSource source = restoreSource;
+        return source == null || source.isCopied()
+                ? List.of()
+                : List.of("the cluster needs the old archive " + source.url()
+                        + " until hexmoor restore, or restore --resume, has copied it");
     }
 
     void addProblems(List<String> problems) {

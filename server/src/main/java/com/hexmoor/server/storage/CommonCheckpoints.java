@@ -20,7 +20,7 @@ public final class CommonCheckpoints {
     /** A directory spans 2^34 positions, which keeps listings short. */
     private static final int DIRECTORY_SHIFT = 34;
 
-    private static final String SUFFIX = ".accounts";
+    public static final String SUFFIX = ".accounts";
 
     private final Archive archive;
     private final String root;
@@ -68,15 +68,6 @@ public final class CommonCheckpoints {
         } catch (CorruptDataException cause) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, key, cause);
         }
-    }
-
-    /** Returns the keys of the checkpoints at or before position. */
-    public List<String> listKeys(long position) {
-        return listNames(root).stream()
-                .flatMap(directory -> listNames(root + directory).stream())
-                .filter(name -> name.endsWith(SUFFIX) && parsePosition(name) <= position)
-                .map(name -> getKey(parsePosition(name), SUFFIX))
-                .toList();
     }
 
     /** Returns the metadata with which the file for {@link #upload} must be committed. */

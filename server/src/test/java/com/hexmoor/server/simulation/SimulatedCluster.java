@@ -2,9 +2,12 @@ package com.hexmoor.server.simulation;
 
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A machine for every node of a configuration, on one simulated clock and network. No machine runs until the test
@@ -15,6 +18,7 @@ public final class SimulatedCluster {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SimulatedArchive archive;
+    private @Nullable Archive restoredArchive;
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private List<SimulatedMachine> activeMachines;
     private Consumer<SimulatedMachine> machineListener = _ -> {};
@@ -40,6 +44,15 @@ public final class SimulatedCluster {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    /** Lets the nodes of a restored cluster read the objects that are not yet copied from source. */
+    public void setRestoreSource(Archive source) {
+        restoredArchive = new RestoredArchive(archive, _ -> source);
+    }
+
+    Archive getNodeArchive() {
+        return restoredArchive == null ? archive : restoredArchive;
     }
 
     /** Returns the archive that the nodes use if archive_url is set. */

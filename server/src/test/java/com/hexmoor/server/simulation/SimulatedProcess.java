@@ -115,7 +115,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public @Nullable Archive getArchive() {
-        return getCluster().settings().getString("archive_url", "").isEmpty() ? null : cluster.getArchive();
+        return getCluster().settings().getString("archive_url", "").isEmpty() ? null : cluster.getNodeArchive();
     }
 
     @Override

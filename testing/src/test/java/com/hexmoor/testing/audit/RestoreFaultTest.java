@@ -17,6 +17,7 @@ import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.simulation.S3Server;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.io.IOException;
@@ -39,18 +40,59 @@ class RestoreFaultTest {
     private static final int TRANSFER_COUNT = 200;
     private static final long OPENING_BALANCE = 1_000_000;
 
+    private record LostCluster(UUID id, String token, String authority, Map<Transfer, Result> firstResults) {}
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
     void clusterIsRestoredFromItsArchiveAlone() throws IOException {
-        Path oldDirectory = directory.resolve("old");
         Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
         String archiveUrl = "file:" + archiveDirectory;
+        LostCluster old = runAndLoseCluster(archiveUrl);
+
+        restoreCluster(old, "--from", archiveUrl);
+        FileDamage.deleteTree(archiveDirectory);
+
+        try (var cluster = new FaultCluster(getNewDirectory())) {
+            cluster.startAllNodes();
+            checkRestoredCluster(cluster, old);
+        }
+    }
+
+    @Test
+    void clusterServesFromTheOldBucketUntilTheCopyIsResumed() throws IOException, InterruptedException {
+        Path newArchive = Files.createDirectory(directory.resolve("archive"));
+        var server = new S3Server(directory.resolve("store"));
+        try (server) {
+            LostCluster old = runAndLoseCluster(server.getArchiveUrl());
+            restoreCluster(
+                    old, "--from", server.getArchiveUrl(), "--defer-copy", "--set", "archive_url=file:" + newArchive);
+            try (Stream<Path> files = Files.walk(newArchive)) {
+                assertThat(files).noneMatch(path -> path.endsWith("history"));
+            }
+            try (var cluster = new FaultCluster(getNewDirectory())) {
+                cluster.startAllNodes();
+                runCommand("verify");
+
+                runCommand("restore", "--resume");
+                server.close();
+
+                cluster.killNodes(cluster.listNodes(node -> !node.ledgers().isEmpty()));
+                cluster.startAllNodes();
+                checkRestoredCluster(cluster, old);
+            }
+        }
+    }
+
+    private LostCluster runAndLoseCluster(String archiveUrl) throws IOException {
+        Path oldDirectory = directory.resolve("old");
         var firstResults = new LinkedHashMap<Transfer, Result>();
         Map<String, String> settings = Map.of(
                 "archive_url",
                 archiveUrl,
+                "archive_interval_millis",
+                "1000",
                 "common_checkpoint_positions",
                 "256",
                 "snapshot_min_lag_bytes",
@@ -101,41 +143,51 @@ class RestoreFaultTest {
         UUID oldId = LocalCluster.open(oldDirectory).getConfig().clusterId();
         FileDamage.deleteTree(oldDirectory);
 
-        Path newDirectory = directory.resolve("new");
-        var output = new StringWriter();
-        assertThat(Main.createCommandLine()
-                        .setOut(new PrintWriter(output))
-                        .execute("restore", "--from", archiveUrl, "-d", newDirectory.toString()))
-                .isZero();
-        assertThat(output.toString()).matches("restored at position [0-9]+\\R");
-        assertThat(Files.readString(newDirectory.resolve("ca.pem"))).isNotEqualTo(oldAuthority);
-        assertThat(LocalCluster.open(newDirectory).getConfig().clusterId()).isNotEqualTo(oldId);
-        FileDamage.deleteTree(archiveDirectory);
+        return new LostCluster(oldId, oldToken, oldAuthority, firstResults);
+    }
 
-        try (var cluster = new FaultCluster(newDirectory)) {
-            cluster.startAllNodes();
-            assertThat(Main.createCommandLine().execute("-d", newDirectory.toString(), "verify"))
-                    .isZero();
-            Path clientFile = newDirectory.resolve("client.toml");
-            Files.writeString(
-                    clientFile,
-                    Files.readString(clientFile)
-                            .replace(ClientConfig.load(clientFile).token(), oldToken));
-            try (HexmoorClient client = cluster.connectClient()) {
-                firstResults.forEach((transfer, first) -> {
-                    if (first.position() % 10 == 0) {
-                        Result retry = cluster.commitOperation(client, transfer);
-                        assertThat(retry.duplicate()).isTrue();
-                        assertThat(retry.position()).isEqualTo(first.position());
-                    }
-                });
-                assertThat(client.readBalances(List.of(new AccountKey("USD", 2), new AccountKey("EUR", 2)))
-                                .join()
-                                .accounts())
-                        .hasSize(2)
-                        .allMatch(account -> account.balance() == firstResults.size());
-            }
+    private void restoreCluster(LostCluster old, String... options) throws IOException {
+        assertThat(runCommand("restore", options)).matches("restored at position [0-9]+\\R");
+        assertThat(Files.readString(getNewDirectory().resolve("ca.pem"))).isNotEqualTo(old.authority);
+        assertThat(LocalCluster.open(getNewDirectory()).getConfig().clusterId()).isNotEqualTo(old.id);
+    }
+
+    private void checkRestoredCluster(FaultCluster cluster, LostCluster old) throws IOException {
+        runCommand("verify");
+        Path clientFile = getNewDirectory().resolve("client.toml");
+        Files.writeString(
+                clientFile,
+                Files.readString(clientFile)
+                        .replace(ClientConfig.load(clientFile).token(), old.token));
+        try (HexmoorClient client = cluster.connectClient()) {
+            old.firstResults.forEach((transfer, first) -> {
+                if (first.position() % 10 == 0) {
+                    Result retry = cluster.commitOperation(client, transfer);
+                    assertThat(retry.duplicate()).isTrue();
+                    assertThat(retry.position()).isEqualTo(first.position());
+                }
+            });
+            assertThat(client.readBalances(List.of(new AccountKey("USD", 2), new AccountKey("EUR", 2)))
+                            .join()
+                            .accounts())
+                    .hasSize(2)
+                    .allMatch(account -> account.balance() == old.firstResults.size());
         }
+    }
+
+    /** Runs a command on the new cluster's directory, requires it to succeed, and returns its output. */
+    private String runCommand(String name, String... options) {
+        var output = new StringWriter();
+        String[] arguments = Stream.concat(
+                        Stream.of(name, "-d", getNewDirectory().toString()), Stream.of(options))
+                .toArray(String[]::new);
+        assertThat(Main.createCommandLine().setOut(new PrintWriter(output)).execute(arguments))
+                .isZero();
+        return output.toString();
+    }
+
+    private Path getNewDirectory() {
+        return directory.resolve("new");
     }
 
     private static void commitTransfers(FaultCluster cluster, HexmoorClient client, Map<Transfer, Result> results) {

@@ -1,9 +1,6 @@
 package com.hexmoor.testing.simulation;
-import java.util.Collections;
-import java.util.stream.Gatherers;
-import java.util.Random;
-import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,11 +11,14 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 
 /** Queries and retries on a cluster whose nodes delete every segment that the archive has. */
@@ -112,10 +112,13 @@ class OldHistoryTest {
     void logPagesWithThousandsOfArchivedOriginalsAreAnsweredInBoundedTime() {
         var shuffled = new ArrayList<>(log.subList(500, 2500));
         Collections.shuffle(shuffled, new Random(1));
-        shuffled.stream().map(LogEntry::operation).gather(Gatherers.windowFixed(100)).forEach(batch -> {
-            cluster.workload.submitOperations(cluster.workload.getAdmin(), batch);
-            cluster.requireFinished(10 * SECOND);
-        });
+        shuffled.stream()
+                .map(LogEntry::operation)
+                .gather(Gatherers.windowFixed(100))
+                .forEach(batch -> {
+                    cluster.workload.submitOperations(cluster.workload.getAdmin(), batch);
+                    cluster.requireFinished(10 * SECOND);
+                });
         List<LogEntry> expected = audit.auditCluster();
         assertThat(expected).hasSizeGreaterThanOrEqualTo(log.size() + shuffled.size());
         restartReplicas();

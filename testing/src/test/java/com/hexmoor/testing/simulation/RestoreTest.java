@@ -8,11 +8,11 @@ import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.testing.history.ClientHistory;
 import java.util.Arrays;
 import java.util.List;
@@ -86,15 +86,18 @@ class RestoreTest {
                                 .withOverrides(Map.of("restored_position", Integer.toString(position))))),
                 random,
                 startNanos);
-        Archive target = restored.context.getCluster().getArchive();
+        SimulatedArchive target = restored.context.getCluster().getArchive();
         int pieceBytes = (int) random.drawLogUniform(200, 20_000);
-        source.copyTokens(
+        Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
+        source.completeImages(
                 target,
                 source.getLedgers().stream()
-                        .mapToLong(ledger -> ledger.copyTo(target, position, pieceBytes))
-                        .max()
-                        .orElseThrow());
-
+                        .map(ledger -> ledger.copyImage(target, position, pieceBytes))
+                        .toList(),
+                "file:/old",
+                config.clusterId());
+        assertThat(target.getObjects().keySet()).allMatch(key -> key.contains("restore"));
+        restored.context.getCluster().setRestoreSource(backup);
         List<LogEntry> submitted = prefix.stream()
                 .filter(entry -> !(entry.operation() instanceof LedgerCreation))
                 .toList();
@@ -110,6 +113,13 @@ class RestoreTest {
         restored.runTrafficUnderFaults(200, 3 * SECOND);
 
         assertThat((long) position).isGreaterThanOrEqualTo(minPosition);
+        assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
+
+        RestoreSource inherited = Objects.requireNonNull(RestoreSource.read(target));
+        inherited.listKeys(backup).forEach(key -> RestoreSource.copyObject(key, backup, target));
+        inherited.completeCopy(target);
+        assertThat(backup.getObjects()).isEqualTo(oldObjects);
+        backup.setFailureProbability(1);
         restored.createAudit().auditCluster();
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
         restored.supervisor.checkRebuilds();

@@ -3,6 +3,7 @@ package com.hexmoor.server.process.archive;
 import com.hexmoor.server.config.ArchiveUrl;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +17,27 @@ public final class Archives {
 
     /** Returns the archive of cluster, or null if it has no archive_url. A relative path starts at clusterDirectory. */
     public static @Nullable Archive openConfigured(ClusterConfig cluster, Path clusterDirectory) {
+        Archive own = openOwnObjects(cluster, clusterDirectory);
+        return own == null || cluster.settings().getLong("restored_position", 0) == 0 ? own : addInheritedObjects(own);
+    }
+
+    /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
+    public static @Nullable Archive openOwnObjects(ClusterConfig cluster, Path clusterDirectory) {
         String url = cluster.settings().getString("archive_url", "");
         return url.isEmpty() ? null : open(url, clusterDirectory, cluster.clusterId() + "/");
     }
 
     public static Archive openCluster(String url, UUID clusterId) {
-        return open(url, Path.of(""), clusterId + "/");
+        return addInheritedObjects(open(url, Path.of(""), clusterId + "/"));
     }
 
     /** Returns the archive whose subdirectories are the clusters at url. */
     public static Archive openRoot(String url) {
         return open(url, Path.of(""), "");
+    }
+
+    private static Archive addInheritedObjects(Archive own) {
+        return new RestoredArchive(own, source -> openCluster(source.url(), source.clusterId()));
     }
 
     private static Archive open(String url, Path baseDirectory, String subdirectory) {

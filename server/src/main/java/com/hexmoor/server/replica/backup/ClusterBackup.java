@@ -3,7 +3,9 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.StateArchiver;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import java.util.List;
+import java.util.UUID;
 
 /** The archive of a cluster, as the source of a restore. It is only read. Methods block, and throw ArchiveException. */
 public final class ClusterBackup {
@@ -42,8 +44,23 @@ public final class ClusterBackup {
         return ledgers;
     }
 
-    /** Completes target after the ledgers. timeMillis is the batch time at the position. */
-    public void copyTokens(Archive target, long timeMillis) {
+    /**
+     * Makes target sufficient for the new cluster to start, given every ledger's image, and returns the batch time at the
+     * position. sourceUrl and sourceId are where its nodes find this backup.
+     */
+    public long completeImages(Archive target, List<LedgerBackup.CopiedImage> images, String sourceUrl, UUID sourceId) {
+        long timeMillis = images.stream()
+                .mapToLong(LedgerBackup.CopiedImage::timeMillis)
+                .max()
+                .orElseThrow();
+        new RestoreSource(
+                        sourceUrl,
+                        sourceId,
+                        position,
+                        images.stream().map(LedgerBackup.CopiedImage::inherited).toList(),
+                        false)
+                .write(target);
         StateArchiver.writeRestoredState(target, state.tokens(), timeMillis);
+        return timeMillis;
     }
 }

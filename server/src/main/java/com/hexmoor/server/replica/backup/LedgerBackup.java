@@ -3,21 +3,18 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.storage.CommonCheckpoints;
-import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One ledger in the archive of the cluster that is being restored. Methods block, and throw ArchiveException. */
 public final class LedgerBackup {
-    private static final Pattern ID_PARTITION_NAME = Pattern.compile("[0-9a-f]{16}-([0-9a-f]{16}).*");
+    /** The older objects that an image refers to, and the time of its last record, or 0. */
+    public record CopiedImage(RestoreSource.LedgerExtent inherited, long timeMillis) {}
 
     private final Archive source;
     private final String ledgerCode;
@@ -39,6 +36,9 @@ public final class LedgerBackup {
 
     /** A ledger's first record is its creation. */
     boolean existsAt(long position) {
+        if (history.countSegments(position) > 0) {
+            return true;
+        }
         var records = new ByteWriter();
         history.readRecords(0, new LogCursor(position, 0), 1, records);
         var first = new HistoryRecord();
@@ -47,21 +47,17 @@ public final class LedgerBackup {
     }
 
     /**
-     * Copies to target all that the ledger needs in a cluster that continues after position, and nothing later. The
-     * replicas read the newest records in pieces of about pieceBytes. Returns the time of the last of those, or 0.
+     * Copies to target what the ledger's replicas start from in a cluster that continues after position. They read the
+     * newest records in pieces of about pieceBytes.
      */
-    public long copyTo(Archive target, long position, int pieceBytes) {
+    public CopiedImage copyImage(Archive target, long position, int pieceBytes) {
         var image = new RestoreImage(target, ledgerCode);
         SnapshotManifest snapshot = copySnapshot(image, position);
-        if (snapshot != null) {
-            // The replicas seal and upload the later history and ids again as they execute it.
-            history.listKeys(snapshot.endPosition()).stream()
-                    .filter(key -> key.endsWith(".segment") || source.getSize(key) != Archive.ABSENT)
-                    .forEach(key -> copyObject(key, target));
-            copyIdPartitions("ledgers/" + ledgerCode + "/ids/", snapshot.endPosition(), target);
-        }
-        new CommonCheckpoints(source, ledgerCode).listKeys(position).forEach(key -> copyObject(key, target));
-        return copyRecords(image, snapshot == null ? 0 : snapshot.decidedPosition(), position, pieceBytes);
+        // The replicas seal and upload the later history and ids again as they execute it.
+        long inheritedPosition = snapshot == null ? 0 : snapshot.endPosition();
+        return new CopiedImage(
+                new RestoreSource.LedgerExtent(ledgerCode, history.countSegments(inheritedPosition), inheritedPosition),
+                copyRecords(image, snapshot == null ? 0 : snapshot.decidedPosition(), position, pieceBytes));
     }
 
     /** Copies the newest intact snapshot that ends before position, and returns its manifest, or null. */
@@ -100,20 +96,5 @@ public final class LedgerBackup {
             afterPosition = endPosition;
         }
         return timeMillis;
-    }
-
-    private void copyIdPartitions(String directory, long position, Archive target) {
-        for (String name : source.list(directory, "", Integer.MAX_VALUE)) {
-            Matcher partition = ID_PARTITION_NAME.matcher(name);
-            if (name.endsWith("/")) {
-                copyIdPartitions(directory + name, position, target);
-            } else if (!partition.matches() || Long.parseLong(partition.group(1), 16) <= position) {
-                copyObject(directory + name, target);
-            }
-        }
-    }
-
-    private void copyObject(String key, Archive target) {
-        target.replace(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
     }
 }

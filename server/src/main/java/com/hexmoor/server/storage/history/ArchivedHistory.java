@@ -7,7 +7,6 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ArchiveCache;
-import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
@@ -103,19 +102,10 @@ public final class ArchivedHistory {
         return mark.position();
     }
 
-    /** Returns the keys of the objects of the segments that end at or before throughPosition. Summaries may be absent. */
-    public List<String> listKeys(long throughPosition) {
+    /** Returns the number of segments that end at or before throughPosition. */
+    public long countSegments(long throughPosition) {
         findSegments();
-        long count = SegmentRange.findFirst(
-                0, segmentCount, this::readRange, range -> range.lastPosition() > throughPosition);
-        var keys = new ArrayList<String>();
-        for (long number = 0; number < count; number++) {
-            for (String suffix : HistoryFormat.SUFFIXES) {
-                keys.add(getKey(number, suffix));
-            }
-            keys.add(getKey(number, HistoryFormat.SEGMENT_SUFFIX) + ArchiveReceipts.RECEIPT_SUFFIX);
-        }
-        return keys;
+        return findSegment(throughPosition + 1);
     }
 
     String getKey(long number, String suffix) {
@@ -170,6 +160,16 @@ public final class ArchivedHistory {
                 segmentCount == 0 ? 0 : readRange(segmentCount - 1).lastPosition();
     }
 
+    /** Searches backward in growing steps, so that a recent position depends on no old segment. */
+    private long findSegment(long position) {
+        long fromNumber = segmentCount;
+        for (long step = 1; fromNumber > 0 && readRange(fromNumber - 1).lastPosition() >= position; step *= 2) {
+            fromNumber = Math.max(0, fromNumber - step);
+        }
+        return SegmentRange.findFirst(
+                fromNumber, segmentCount, this::readRange, range -> range.lastPosition() >= position);
+    }
+
     private SegmentRange readRange(long number) {
         String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
         return SegmentFooter.read(new ArchiveCache(objects, 1 << 10, 2).open(key), key, number)
@@ -180,8 +180,7 @@ public final class ArchivedHistory {
         if (segment == null || !segment.contains(afterPosition + 1)) {
             long number = segment != null && segment.contains(afterPosition)
                     ? segment.number() + 1
-                    : SegmentRange.findFirst(
-                            0, segmentCount, this::readRange, range -> range.lastPosition() > afterPosition);
+                    : findSegment(afterPosition + 1);
             String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
             segment = Segment.open(ArchiveCache.openSequential(objects, key), key, number);
             if (!segment.contains(afterPosition + 1)) {

@@ -1,5 +1,4 @@
 package com.hexmoor.server.storage.history;
-import java.util.Comparator;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
@@ -7,6 +6,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The background parts of {@link History#fetchAfter} and {@link History#findOutcomes}. */

@@ -1,11 +1,11 @@
 package com.hexmoor.server.storage.history;
-import com.hexmoor.server.runtime.SettingConflictException;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.SettingConflictException;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.List;

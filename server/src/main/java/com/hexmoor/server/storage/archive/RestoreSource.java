@@ -1,0 +1,132 @@
+package com.hexmoor.server.storage.archive;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.storage.CommonCheckpoints;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects that a restored cluster inherits from the archive at url: the segments, id files and common checkpoints that
+ * precede its start. Later objects of the old cluster can have the same keys as the new cluster's, so they are excluded.
+ * Methods that take an archive block, and throw {@link ArchiveException}.
+ *
+ * @param isCopied whether the restored cluster's own archive has all of them
+ */
+public record RestoreSource(String url, UUID clusterId, long position, List<LedgerExtent> ledgers, boolean isCopied) {
+    private static final String KEY = "cluster/restore-source";
+    private static final List<String> DIRECTORY_NAMES = List.of("history", "ids", "checkpoints");
+    private static final Pattern INHERITABLE_PATH =
+            Pattern.compile("ledgers/([^/]+)/(" + String.join("|", DIRECTORY_NAMES) + ")/.*");
+    private static final Pattern NUMBERED_NAME = Pattern.compile("([0-9a-f]{16})(?:-([0-9a-f]{16}))?.*");
+
+    /** A ledger inherits its first segmentCount segments, and the id files that end at or before idPosition. */
+    public record LedgerExtent(String code, long segmentCount, long idPosition) {}
+
+    /** Returns null if the cluster of archive was not restored, or if the object is lost. */
+    public static @Nullable RestoreSource read(Archive archive) {
+        ByteReader in = ChecksummedObjects.read(archive, KEY);
+        return in == null
+                ? null
+                : new RestoreSource(
+                        in.readString(),
+                        UUID.fromString(in.readString()),
+                        in.readVarint(),
+                        Stream.generate(() -> new LedgerExtent(in.readString(), in.readVarint(), in.readVarint()))
+                                .limit(in.readCount())
+                                .toList(),
+                        in.readBoolean());
+    }
+
+    public void write(Archive target) {
+        ByteWriter out = new ByteWriter().writeString(url).writeString(clusterId.toString());
+        out.writeVarint(position).writeVarint(ledgers.size());
+        ledgers.forEach(ledger ->
+                out.writeString(ledger.code).writeVarint(ledger.segmentCount).writeVarint(ledger.idPosition));
+        ChecksummedObjects.write(target, KEY, out.writeBoolean(isCopied));
+    }
+
+    /** Lazily lists the inherited objects in source. */
+    public Stream<String> listKeys(Archive source) {
+        return ledgers.stream()
+                .flatMap(ledger -> DIRECTORY_NAMES.stream().map(name -> getDirectory(ledger, name)))
+                .flatMap(directory -> listTree(source, directory))
+                .filter(this::isInherited);
+    }
+
+    /** Copies one inherited object, unless target has it. Copies can run in parallel, and beside the restored cluster. */
+    public static void copyObject(String key, Archive source, Archive target) {
+        try {
+            if (target.getSize(key) == Archive.ABSENT) {
+                target.create(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
+            }
+        } catch (ArchiveException failure) {
+            // An old cluster that is still running deletes some of its common checkpoints.
+            if (!key.endsWith(CommonCheckpoints.SUFFIX) || source.getSize(key) != Archive.ABSENT) {
+                throw failure;
+            }
+        }
+    }
+
+    /** Records in target that every object of {@link #listKeys} is copied, and throws instead if it lacks a segment. */
+    public void completeCopy(Archive target) {
+        for (LedgerExtent ledger : ledgers) {
+            String directory = getDirectory(ledger, "history");
+            long copiedCount = listTree(target, directory)
+                    .filter(key -> key.endsWith(".segment") && isInherited(key))
+                    .count();
+            if (copiedCount < ledger.segmentCount) {
+                throw new IllegalArgumentException("the archive %s lacks %d of the first %d segments in %s"
+                        .formatted(url, ledger.segmentCount - copiedCount, ledger.segmentCount, directory));
+            }
+        }
+        new RestoreSource(url, clusterId, position, ledgers, true).write(target);
+    }
+
+    /** Returns false if no restored cluster inherits the object or the directory at path. */
+    static boolean isInheritable(String path) {
+        return INHERITABLE_PATH.matcher(path).matches();
+    }
+
+    /** Returns whether path is an inherited object, or a directory that may hold one. */
+    boolean isInherited(String path) {
+        Matcher parts = INHERITABLE_PATH.matcher(path);
+        String name = path.substring(path.lastIndexOf('/') + 1);
+        return parts.matches()
+                && ledgers.stream()
+                        .anyMatch(ledger ->
+                                ledger.code.equals(parts.group(1)) && isInherited(ledger, parts.group(2), name));
+    }
+
+    private boolean isInherited(LedgerExtent ledger, String directoryName, String name) {
+        Matcher numbers = NUMBERED_NAME.matcher(name);
+        if (!numbers.matches()) {
+            return name.isEmpty();
+        }
+        long first = HexFormat.fromHexDigitsToLong(numbers.group(1));
+        long last = numbers.group(2) == null ? first : HexFormat.fromHexDigitsToLong(numbers.group(2));
+        return switch (directoryName) {
+            case "history" -> first < ledger.segmentCount;
+            case "ids" -> last <= ledger.idPosition;
+            default -> first <= position && name.endsWith(CommonCheckpoints.SUFFIX);
+        };
+    }
+
+    private static String getDirectory(LedgerExtent ledger, String name) {
+        return "ledgers/" + ledger.code + "/" + name + "/";
+    }
+
+    private static Stream<String> listTree(Archive archive, String directory) {
+        return archive.list(directory, "", Integer.MAX_VALUE).stream()
+                .flatMap(
+                        name -> name.endsWith("/") ? listTree(archive, directory + name) : Stream.of(directory + name));
+    }
+}
