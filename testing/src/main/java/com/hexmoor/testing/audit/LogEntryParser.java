@@ -1,6 +1,7 @@
 package com.hexmoor.testing.audit;
 
 import static com.hexmoor.testing.audit.HttpGateways.parseLong;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -26,18 +27,14 @@ import java.util.List;
 final class LogEntryParser {
     private LogEntryParser() {}
 
-    /** Parses the reply of GET /v1/log. The page ends before a create_ledger entry, whose JSON has no ledger index. */
+    /** Parses the reply of GET /v1/log. */
     static Reply.Records parsePage(JsonNode page, long fromPosition, LedgerCodes ledgers) {
         JsonNode entries = page.required("entries");
         if (parseLong(page, "next_position") != fromPosition + entries.size()) {
             throw new IllegalArgumentException("next_position=" + page.get("next_position") + " does not follow "
                     + entries.size() + " entries from position " + fromPosition);
         }
-        return parseEntries(
-                entries.valueStream()
-                        .takeWhile(entry -> !hasType(entry, "create_ledger"))
-                        .toList(),
-                ledgers);
+        return parseEntries(entries.valueStream().toList(), ledgers);
     }
 
     static Reply.Records parseEntries(List<JsonNode> entries, LedgerCodes ledgers) {
@@ -50,7 +47,7 @@ final class LogEntryParser {
                 throw new IllegalArgumentException("a duplicate has its own status or legs: " + entry);
             }
             JsonNode content = isDuplicate ? entry.required("repeated") : entry;
-            OperationMapper.fillOperation(parseOperation(content), ledgers, operation);
+            fillOperation(content, ledgers, operation);
             ByteWriter payload = new ByteWriter().writeVarint(0);
             OperationCodec.encode(operation, payload);
             int outcome = HttpGateways.parseOutcome(content);
@@ -69,6 +66,17 @@ final class LogEntryParser {
 
     private static boolean hasType(JsonNode entry, String type) {
         return entry.required("type").asText().equals(type);
+    }
+
+    private static void fillOperation(JsonNode json, LedgerCodes ledgers, Operation operation) {
+        if (!hasType(json, "create_ledger")) {
+            OperationMapper.fillOperation(parseOperation(json), ledgers, operation);
+            return;
+        }
+        byte[] code = json.required("ledger").asText().getBytes(UTF_8);
+        operation.type = Operation.CREATE_LEDGER;
+        operation.textLength = code.length;
+        System.arraycopy(code, 0, operation.text, 0, code.length);
     }
 
     private static LedgerOperation parseOperation(JsonNode json) {

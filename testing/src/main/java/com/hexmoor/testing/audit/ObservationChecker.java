@@ -9,6 +9,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -182,7 +183,11 @@ final class ObservationChecker {
     }
 
     static long hashRecord(Operation operation, int outcome, long timeMillis, long originalPosition) {
-        long hash = Fingerprints.appendValue(Fingerprints.hashContent(operation), outcome);
+        // HTTP names a created ledger only by its code.
+        long content = operation.type == Operation.CREATE_LEDGER
+                ? Arrays.hashCode(Arrays.copyOf(operation.text, operation.textLength))
+                : Fingerprints.hashContent(operation);
+        long hash = Fingerprints.appendValue(content, outcome);
         return Fingerprints.appendValue(Fingerprints.appendValue(hash, timeMillis), originalPosition);
     }
 }

@@ -21,9 +21,9 @@ final class ResultChecker {
     private final LongPages published = new LongPages();
 
     private final LongPages firstPositionsByKey = new LongPages();
-    private final Map<Integer, Long> lastDuplicatePositionsByKey = new HashMap<>();
     private final BitSet publishedKeys = new BitSet();
     private final BitSet executedKeys = new BitSet();
+    private final BitSet resentKeys = new BitSet();
 
     ResultChecker(Recording recording, AuditWorkload workload, SerialExecutor executor, AuditReport report) {
         this.recording = recording;
@@ -45,9 +45,7 @@ final class ResultChecker {
             publishedKeys.set(key);
             firstPositionsByKey.set(key, record.position);
         }
-        if (Outcome.isDuplicate(record.outcome)) {
-            lastDuplicatePositionsByKey.put(key, record.position);
-        } else if (record.outcome != Outcome.ID_CONFLICT) {
+        if (!Outcome.isDuplicate(record.outcome) && record.outcome != Outcome.ID_CONFLICT) {
             if (executedKeys.get(key)) {
                 report.addViolation(
                         Promise.AT_MOST_ONCE,
@@ -63,6 +61,7 @@ final class ResultChecker {
         BitSet acceptedKeys = new BitSet();
         BitSet repeatableKeys = new BitSet();
         Map<Integer, Long> lastPositionsByConnection = new HashMap<>();
+        findResentKeys();
         var retryOrder = new RetryOrderChecker(workload, report);
         for (Recording.Batch batch : recording.listBatches()) {
             long lastPosition = lastPositionsByConnection.getOrDefault(batch.connection(), 0L);
@@ -95,6 +94,20 @@ final class ResultChecker {
                         "position " + firstPositionsByKey.get(key) + " has no submission that was not refused"));
     }
 
+    /** Finds the keys that a gateway can have accepted twice. It may answer the second without a log entry. */
+    private void findResentKeys() {
+        BitSet acceptedKeys = new BitSet();
+        for (Recording.Batch batch : recording.listBatches()) {
+            for (int submission = batch.firstSubmission(); submission < batch.endSubmission(); submission++) {
+                int key = recording.getKey(submission);
+                if (recording.getResult(submission) != Recording.REFUSED) {
+                    resentKeys.set(key, acceptedKeys.get(key) || batch.connection() <= Recording.LIBRARY_CONNECTION);
+                    acceptedKeys.set(key);
+                }
+            }
+        }
+    }
+
     private void checkRealTimeOrder(int submission, long position, long seenPosition) {
         if (position == 0) {
             return;
@@ -123,8 +136,10 @@ final class ResultChecker {
             problem = "the published outcome is " + publishedOutcome;
         } else if (recording.getTimeBits(submission) != (int) executor.getTimeMillis(position)) {
             problem = "its time differs from the published one";
-        } else if (isDuplicate && lastDuplicatePositionsByKey.getOrDefault(key, 0L) <= seenPosition) {
-            problem = "no duplicate is published after position " + seenPosition;
+        } else if (isDuplicate && !resentKeys.get(key)) {
+            problem = "it is marked as a duplicate, and was sent only once";
+        } else if (!isDuplicate && position <= seenPosition) {
+            problem = "it is not marked as a duplicate, and was sent after position " + seenPosition;
         } else if (!isDuplicate && (entry & CLAIMED_BY_RESULT) != 0) {
             problem = "another submission got that position too, and neither is marked as a duplicate";
         } else if (!isDuplicate) {

@@ -108,6 +108,32 @@ class CheckersTest {
     }
 
     @Test
+    void acceptsADuplicateResultWithoutALogEntry() {
+        submitKey(9000);
+        LogRecord original = publishKey(9000);
+        recording.onOutcome(submitKey(9000), Outcome.markDuplicate(original.outcome), original.position, TIME_MILLIS);
+        assertViolations();
+    }
+
+    @Test
+    void findsADuplicateResultOfTheOnlyAcceptedSubmission() {
+        recording.onFailure(submitKey(9000), ResultCode.OVERLOADED, "");
+        int submission = submitKey(9000);
+        LogRecord original = publishKey(9000);
+        recording.onOutcome(submission, Outcome.markDuplicate(original.outcome), original.position, TIME_MILLIS);
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
+    void findsARetryThatIsNotMarkedAsADuplicate() {
+        submitKey(9000);
+        LogRecord original = publishKey(9000);
+        acknowledge(submitKey(9002), publishKey(9002));
+        acknowledge(recording.addBatch(new int[] {9000}, LIBRARY_CONNECTION), original);
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
+    @Test
     void findsAlteredContent() {
         submitKey(9000);
         publishKey(9000).operation.expiresAtMicros--;
@@ -133,7 +159,7 @@ class CheckersTest {
         LogRecord early = publishKey(9000);
         acknowledge(submitKey(9002), publishKey(9002));
         acknowledge(recording.addBatch(new int[] {9000}, LIBRARY_CONNECTION), early);
-        assertViolations(Promise.REAL_TIME_ORDER);
+        assertViolations(Promise.REAL_TIME_ORDER, Promise.ACKNOWLEDGED);
     }
 
     @Test
