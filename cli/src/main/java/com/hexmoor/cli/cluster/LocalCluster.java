@@ -48,7 +48,7 @@ public final class LocalCluster {
     public static LocalCluster create(Path directory, Topology topology, Settings chosenSettings) {
         try {
             var files = new ClusterFiles(Files.createDirectories(directory).toRealPath());
-            Settings settings = addDefaultArchive(files, chosenSettings);
+            Settings settings = addDefaultArchive(files, addDefaultIdBudget(chosenSettings));
             ClusterConfig shape = topology.createCluster(new UUID(0, 0), "", settings);
             List<NodeConfig> placed = assignFreePorts(shape.nodes(), files);
             return new LocalCluster(
@@ -60,6 +60,17 @@ public final class LocalCluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * A local cluster reserves no heap, so growing id filters would take memory from other programs for hours. A budget that
+     * is set is allocated at start. Heaps of a chosen size keep the larger default; see journal/stalled-ledgers.md.
+     */
+    private static Settings addDefaultIdBudget(Settings settings) {
+        return settings.values().containsKey("id_memory_percent")
+                        || settings.values().containsKey("heap_mebibytes")
+                ? settings
+                : settings.withOverrides(Map.of("id_memory_percent", "5"));
     }
 
     static List<NodeConfig> assignFreePorts(List<NodeConfig> nodes, ClusterFiles files) {

@@ -64,6 +64,10 @@ public class ReadSet {
         return failure >> Outcome.CODE_BITS;
     }
 
+    public boolean lacksRead(int rank) {
+        return ((rank < Long.SIZE ? pendingLow >>> rank : pendingHigh >>> (rank - Long.SIZE)) & 1) != 0;
+    }
+
     public void addRead(int rank, long read) {
         if (rank == Rank.SHAPE) {
             setShape((int) read);

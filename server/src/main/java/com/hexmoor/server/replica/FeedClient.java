@@ -93,7 +93,8 @@ final class FeedClient {
                         // A copy, because a read that waits would retain the whole message.
                         new ByteReader(Arrays.copyOfRange(
                                 message.getArray(), message.getOffset(), message.getOffset() + message.getRemaining())),
-                        balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()));
+                        balanceAnswers.computeIfAbsent(relay, key -> new ResultStream()),
+                        nowNanos);
                 if (!replica.isRecovering() && replica.inbox.getByteCount() < maxInboxBytes) {
                     replica.inbox.add(
                             new Inbox.BalancesItem(request, request.items().getRemaining()));
@@ -131,9 +132,7 @@ final class FeedClient {
                 && cursor.position() >= preferred.windowStart
                 && replica.inbox.getByteCount() <= maxInboxBytes / 2
                 && nowNanos >= nextSubscribeNanos;
-        if (source != null
-                && source != preferred
-                && (canSubscribe || !source.isLive(nowNanos) || !source.isAttached(ledger))) {
+        if (source != null && source != preferred && shouldLeave(source, preferred, canSubscribe, nowNanos)) {
             unsubscribe();
         }
         if (source == null && preferred != null && canSubscribe) {
@@ -141,7 +140,26 @@ final class FeedClient {
             accepted = false;
             cursor.encode(preferred.addSection(FeedProtocol.SUBSCRIBE, ledger).writeVarint(++subscriptionNumber));
         }
-        return source == null ? replica.catchUp.doWork(nowNanos) : Long.MAX_VALUE;
+        if (source == null || !source.isLive(nowNanos)) {
+            // If this advances the cursor, the source's next slice ends the subscription.
+            return replica.catchUp.doWork(nowNanos);
+        }
+        if (accepted) {
+            replica.catchUp.finish();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /**
+     * A node that was paused or overloaded finds every relay silent, while its slices wait in a socket. It must keep that
+     * subscription: by the time of a new one, the relays have dropped those batches.
+     */
+    private boolean shouldLeave(
+            RelayConnection current, @Nullable RelayConnection preferred, boolean canSubscribe, long nowNanos) {
+        if (!current.isAttached(ledger)) {
+            return true;
+        }
+        return preferred != null && preferred.isStable(nowNanos) && (canSubscribe || !current.isLive(nowNanos));
     }
 
     void publish(Replica replica) {

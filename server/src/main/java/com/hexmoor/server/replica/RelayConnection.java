@@ -63,6 +63,11 @@ final class RelayConnection {
         return isLive(nowNanos) ? nowNanos - liveSinceNanos : -1;
     }
 
+    /** Returns whether the relay has been live for as long as a silent one takes to be detected. */
+    boolean isStable(long nowNanos) {
+        return getLiveNanos(nowNanos) >= silenceTimeoutNanos;
+    }
+
     boolean isAttached(int ledger) {
         return link.isOpen() && attachedLedgers.get(ledger);
     }

@@ -146,7 +146,7 @@ final class RelayConnections {
                     // At start, another zone's relay may merely be the first to answer.
                     return relay.isLive(nowNanos) ? relay : null;
                 }
-                if (relay.getLiveNanos(nowNanos) >= settlingNanos) {
+                if (relay.isStable(nowNanos)) {
                     return relay;
                 }
                 chosen = chosen == null && relay.isLive(nowNanos) ? relay : chosen;

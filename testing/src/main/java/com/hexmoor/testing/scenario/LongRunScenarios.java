@@ -26,7 +26,6 @@ final class LongRunScenarios {
     LongRunScenarios(ScenarioContext context) {
         this.context = context;
         durationSeconds = Math.max(ResourceSampler.INTERVAL_COUNT, context.options.getDurationSeconds(600));
-        // The default id budget is a share of the machine's memory, which the filters need hours to fill.
         int percent = context.options.idMemoryPercent;
         profile = new ScenarioContext.Profile(
                 percent == 0 ? Map.of() : Map.of("id_memory_percent", Integer.toString(percent)), 0, false);
@@ -80,18 +79,21 @@ final class LongRunScenarios {
         printLine("%s", report.describeRun());
         sampler.printSamples(report);
         int endSecond = durationSeconds + RECOVERY_SECONDS;
-        printLine(
-                "  all transfers, 10 s after the return: %.1f%% of rate",
-                computeRatePercent(report, "/acknowledged_per_second", endSecond - 5, endSecond));
         FaultScenarios.checkReferenceRate(context, report);
         context.checkAtLeast(
                 "hexmoor_replica_waiting_transfers", sampler.getFirstSample().waitingCount(), WAITING_COUNT);
         context.checkAtLeast("avoiding, % of rate in 10 s", computeRatePercent(report, AVOIDING_RATE, 0, 10), 90);
         context.checkAtMost(
-                "avoiding, longest gap, ms",
-                report.summarizeTimeline(AVOIDING_GAP, LEAD_SECONDS, LEAD_SECONDS + durationSeconds)
+                "avoiding, longest gap, return included, ms",
+                report.summarizeTimeline(AVOIDING_GAP, LEAD_SECONDS, LEAD_SECONDS + endSecond)
                         .getMax(),
                 FaultScenarios.MAX_GAP_MILLIS);
+        context.checkAtLeast(
+                "avoiding, % of rate in 10 s from the return",
+                computeRatePercent(report, AVOIDING_RATE, durationSeconds, durationSeconds + 10), 90);
+        context.checkAtLeast(
+                "all transfers, % of rate 10 s after the return",
+                computeRatePercent(report, "/acknowledged_per_second", endSecond - 5, endSecond), 90);
         sampler.checkGrowth(context);
     }
 }

@@ -33,13 +33,15 @@ final class StartedCluster {
     }
 
     StartedCluster(int leafRelaysPerZone, Map<String, String> settings, int maxMessageBytes) {
+        this(new Topology(LEDGERS, 2, 1, 0, leafRelaysPerZone), settings, maxMessageBytes);
+    }
+
+    /** The ledgers of topology must start with USD and EUR. */
+    StartedCluster(Topology topology, Map<String, String> settings, int maxMessageBytes) {
         var cluster = new SimulatedCluster(
                 1,
-                new Topology(LEDGERS, 2, 1, 0, leafRelaysPerZone)
-                        .createCluster(
-                                new UUID(0, 1),
-                                TokenSecrets.hashSecret(ClusterGenerator.ADMIN_TOKEN),
-                                new Settings(settings)));
+                topology.createCluster(
+                        new UUID(0, 1), TokenSecrets.hashSecret(ClusterGenerator.ADMIN_TOKEN), new Settings(settings)));
         cluster.getNetwork().setMaxMessageBytes(maxMessageBytes);
         context = new SimulationContext(cluster, Scenario.NO_FAULTS, new RandomChoices(new SplittableRandom(1)));
         workload = new Workload(context);

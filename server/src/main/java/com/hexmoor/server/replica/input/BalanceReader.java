@@ -10,6 +10,7 @@ import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -22,6 +23,10 @@ import org.agrona.collections.LongHashSet;
 public final class BalanceReader {
     private static final int MAX_WAITING_READS_PER_ACCOUNT = 4096;
     private static final int MAX_WAITING_READS = 8192;
+
+    /** Gateways repeat an unanswered read at least this often, so more reads of a stalled account need not be kept. */
+    private static final long MAX_STALL_NANOS = 1_000_000_000;
+
     private static final int MAX_EARLY_REQUESTS = 1024;
     private static final int MAX_CORRECTIONS = 2;
 
@@ -29,7 +34,7 @@ public final class BalanceReader {
     private static final int MAX_CORRECTION_RECORDS = 8192;
 
     /** The reads of one message; their answers go to out. */
-    public record Request(long position, ByteReader items, ResultStream out) {}
+    public record Request(long position, ByteReader items, ResultStream out, long receivedNanos) {}
 
     private record Balance(long token, long account, long balance, long overdraftLimit, int state) {}
 
@@ -39,6 +44,10 @@ public final class BalanceReader {
     private final BackgroundQueue correctionQueue;
     private final List<Request> earlyRequests = new ArrayList<>();
     private final List<LateRead> lateReads = new ArrayList<>();
+
+    /** By account: when a read first found another one waiting, since the last answer. */
+    private final Long2LongHashMap stallStartNanos = new Long2LongHashMap(Long.MIN_VALUE);
+
     private int waitingCount;
     private int correctionCount;
 
@@ -60,15 +69,14 @@ public final class BalanceReader {
         BalanceObserver observer = engine.getLastOperationPosition() > request.position
                 ? new LateRead(request, engine.getLastOperationPosition())
                 : (token, account, balance, overdraftLimit, state) -> {
-                    waitingCount--;
+                    onAnswered(account);
                     request.out.addBalance(token, request.position, state, balance, overdraftLimit);
                 };
         while (request.items.hasRemaining()) {
             long token = request.items.readVarint();
             long account = request.items.readVarint();
 
-            int accountWaitingCount = engine.countWaitingObservers(account);
-            if (accountWaitingCount >= (waitingCount < MAX_WAITING_READS ? MAX_WAITING_READS_PER_ACCOUNT : 1)) {
+            if (!admitRead(account, request.receivedNanos)) {
                 request.out.addBalance(token, request.position, ResultStream.STATE_RETRY, 0, 0);
             } else {
                 waitingCount++;
@@ -89,6 +97,20 @@ public final class BalanceReader {
         lateReads.clear();
     }
 
+    /** Returns whether a read of account may wait behind the present ones. */
+    private boolean admitRead(long account, long nowNanos) {
+        int accountWaitingCount = engine.countWaitingObservers(account);
+        return accountWaitingCount == 0
+                || (waitingCount < MAX_WAITING_READS
+                        && accountWaitingCount < MAX_WAITING_READS_PER_ACCOUNT
+                        && nowNanos - stallStartNanos.computeIfAbsent(account, (long _) -> nowNanos) < MAX_STALL_NANOS);
+    }
+
+    private void onAnswered(long account) {
+        waitingCount--;
+        stallStartNanos.remove(account);
+    }
+
     /** Reads taken at capturedPosition for a request at a lower position. */
     private final class LateRead implements BalanceObserver {
         private final Request request;
@@ -102,7 +124,7 @@ public final class BalanceReader {
 
         @Override
         public void onBalance(long token, long account, long balance, long overdraftLimit, int state) {
-            waitingCount--;
+            onAnswered(account);
             if (uncorrected.isEmpty()) {
                 lateReads.add(this);
             }

@@ -54,6 +54,9 @@ public final class OutcomeRepair {
     /** Coprime to every count of replicas, so that the two rotations reach each replica for each operation. */
     private static final int ROTATION_ROUNDS = 11;
 
+    /** A participant whose reads are known may still learn the outcome first. Coprime to the other rotations. */
+    private static final int ALL_PARTICIPANTS_ROUNDS = 13;
+
     private final NodeRuntime runtime;
     private final int ledger;
     private final LedgerEngine engine;
@@ -182,9 +185,10 @@ public final class OutcomeRepair {
                 continue;
             }
             boolean asksParticipants = stage != Stage.ASKING_SIBLINGS && decision.repairNanos + DELAY_NANOS <= nowNanos;
+            int askedParticipants = asksParticipants ? selectParticipants(decision) : 0;
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
-                if (participant == ledger || asksParticipants) {
+                if (participant == ledger || (askedParticipants >>> index & 1) != 0) {
                     positionsByLedger
                             .computeIfAbsent(participant, _ -> new LongArrayList())
                             .addLong(decision.position);
@@ -193,6 +197,18 @@ public final class OutcomeRepair {
         }
         roundCount += positionsByLedger.isEmpty() ? 0 : 1;
         positionsByLedger.forEach((target, positions) -> sendRequests(target, positions, nowNanos));
+    }
+
+    /** Returns a bit for the index of each participant to ask: those that have sent no read, or else all. */
+    private int selectParticipants(Decision decision) {
+        int silentParticipants = 0;
+        for (int index = 0; index < decision.getParticipantCount(); index++) {
+            // The rank of a participant's id check is its index.
+            silentParticipants |= decision.lacksRead(index) ? 1 << index : 0;
+        }
+        return silentParticipants == 0 || (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0
+                ? -1
+                : silentParticipants;
     }
 
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {

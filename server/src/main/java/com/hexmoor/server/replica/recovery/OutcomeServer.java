@@ -69,6 +69,10 @@ public final class OutcomeServer {
                 decidedPositions.addLong(position);
             }
         }
+        if (decidedPositions.isEmpty()) {
+            reply.sendResults();
+            return;
+        }
         lookupCount++;
         reply.sendOutcomes(decidedPositions.toLongArray(), 0);
     }

@@ -1,0 +1,178 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedNetwork;
+import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.ResultStream;
+import com.hexmoor.server.wire.SectionWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A stalled ledger costs the others little work and memory, and a pause of all their replicas costs no more than its length. */
+class StalledLedgerTest {
+    private static final List<String> LEDGERS = List.of("USD", "EUR", "GBP");
+    private static final int USD = 0;
+    private static final int EUR = 1;
+    private static final long FUNDED = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+
+    private final StartedCluster cluster =
+            new StartedCluster(new Topology(LEDGERS, 3, 1, 0, 0), Map.of(), Link.MAX_MESSAGE_BYTES);
+    private final Scheduler scheduler = cluster.context.getScheduler();
+    private long nextId = 1L << 40;
+
+    @Test
+    void replicasThatPauseTogetherKeepTheirFeeds() {
+        var sliceRequests = recordMessages(node -> node.role() == Role.SEQUENCER, MessageType.FETCH_SLICE);
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        for (SimulatedMachine replica : findReplicas(USD)) {
+            replica.pause();
+            network.isolate(replica.getConfig().index());
+        }
+        submitPayments(3 * SECOND);
+        findReplicas(USD).forEach(SimulatedMachine::resume);
+        // A node's overdue timers may run before it reads its sockets.
+        scheduler.runFor(MILLISECOND);
+        network.heal();
+        submitPayments(2 * SECOND);
+
+        cluster.requireFinished(100 * MILLISECOND);
+        assertThat(sliceRequests).isEmpty();
+    }
+
+    @Test
+    void mostRepairRoundsSkipTheParticipantsThatHaveAnswered() {
+        var requests = recordMessages(node -> node.ledgers().contains(USD), MessageType.FETCH_OUTCOMES);
+        stallTransfer();
+        scheduler.runFor(20 * SECOND);
+
+        // A request names its target's ledger and then its sender's.
+        requests.forEach(ByteReader::readVarint);
+        Map<Boolean, Long> countsByIsSibling = requests.stream()
+                .collect(Collectors.partitioningBy(request -> request.readVarint() == USD, Collectors.counting()));
+        assertThat(countsByIsSibling.get(false)).isBetween(1L, countsByIsSibling.getOrDefault(true, 0L) / 4);
+        findReplicas(EUR).forEach(SimulatedMachine::resume);
+        cluster.requireFinished(30 * SECOND);
+    }
+
+    @Test
+    void readsOfAStalledAccountDoNotAccumulateOnReplicas() {
+        var publications = recordMessages(node -> node.role() == Role.RELAY, MessageType.PUBLICATION);
+        stallTransfer();
+        int readCount = 300;
+        var replies = new ArrayList<Reply>();
+        for (int index = 0; index < readCount; index++) {
+            var read = new Request.ReadBalances(0, List.of(new Request.AccountKey(USD, FUNDED)));
+            cluster.workload.getAdmin().sendRequestWithRetries(read, replies::add);
+            scheduler.runFor(100 * MILLISECOND);
+        }
+        publications.clear();
+        findReplicas(EUR).forEach(SimulatedMachine::resume);
+
+        assertThat(scheduler.runUntil(() -> replies.size() == readCount, 30 * SECOND))
+                .isTrue();
+        assertThat(replies).hasOnlyElementsOfType(Reply.Balances.class);
+        // The replicas answer every attempt that they kept, and gateways made one a second for each read.
+        assertThat(countBalances(publications)).isBetween(readCount, 2 * readCount);
+    }
+
+    private static int countBalances(List<ByteReader> publications) {
+        var counter = new ResultStream.Handler() {
+            int balanceCount;
+
+            @Override
+            public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
+                balanceCount += state == ResultStream.STATE_RETRY ? 0 : 1;
+            }
+        };
+        publications.forEach(message -> SectionWriter.decodeSections(message, (kind, _, body) -> {
+            if (kind == FeedProtocol.BALANCES) {
+                ResultStream.decode(body, counter);
+            }
+        }));
+        return counter.balanceCount;
+    }
+
+    /** Leaves a transfer on all three ledgers waiting for EUR. */
+    private void stallTransfer() {
+        findReplicas(EUR).forEach(SimulatedMachine::pause);
+        submitOperation(cluster.workload.getGenerator().createPairTransfer(LEDGERS, AccountUniverse.FUNDED_ACCOUNTS));
+        scheduler.runFor(100 * MILLISECOND);
+    }
+
+    private void submitPayments(long durationNanos) {
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 20 * MILLISECOND) {
+            submitOperation(Transfer.of(TransferId.of(nextId++), "USD", FUNDED, FUNDED + 1, 1));
+            submitOperation(Transfer.of(TransferId.of(nextId++), "GBP", FUNDED, FUNDED + 1, 1));
+            scheduler.runFor(20 * MILLISECOND);
+        }
+    }
+
+    private void submitOperation(LedgerOperation operation) {
+        cluster.workload.submitOperations(cluster.workload.getAdmin(), List.of(operation));
+    }
+
+    private List<SimulatedMachine> findReplicas(int ledger) {
+        return cluster.context.findMachines(node -> node.ledgers().contains(ledger));
+    }
+
+    /** Restarts the selected nodes, and returns the list that gets their later messages of type, after that byte. */
+    private List<ByteReader> recordMessages(Predicate<NodeConfig> isSelected, int type) {
+        var messages = new ArrayList<ByteReader>();
+        for (SimulatedMachine machine : cluster.context.findMachines(isSelected)) {
+            machine.crash();
+            machine.start(runtime -> new RecordingNode(NodeFactory.createNode(runtime), type, messages));
+        }
+        scheduler.runFor(10 * SECOND);
+        messages.clear();
+        return messages;
+    }
+
+    private record RecordingNode(Node node, int type, List<ByteReader> messages) implements Node {
+        @Override
+        public void onMessage(Link link, ByteReader message) {
+            if (message.getArray()[message.getOffset()] == type) {
+                messages.add(
+                        new ByteReader().wrap(message.getArray(), message.getOffset() + 1, message.getRemaining() - 1));
+            }
+            node.onMessage(link, message);
+        }
+
+        @Override
+        public void onClosed(Link link) {
+            node.onClosed(link);
+        }
+
+        @Override
+        public long doWork(long nowNanos) {
+            return node.doWork(nowNanos);
+        }
+
+        @Override
+        public NodeStatus getStatus() {
+            return node.getStatus();
+        }
+    }
+}
