@@ -1,4 +1,5 @@
 package com.hexmoor.server.bootstrap;
+import com.hexmoor.server.runtime.ClientContention;
 
 import com.hexmoor.client.Sockets;
 import com.hexmoor.protocol.codec.ByteReader;
@@ -80,6 +81,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final RandomGenerator random = new SecureRandom();
 
     private final Membership membership;
+    private volatile ClientContention contention = ClientContention.HIGH;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
 
     /** Set while a gateway has not bound its client port. */
@@ -192,7 +194,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         var budget = new BufferBudget(
                 settings.getInt("client_buffer_bytes", Math.clamp(getMemoryBytes() / 4, 48 << 20, 1 << 30)));
         var resources =
-                new HttpResources(budget, maxBodyBytes, Runtime.getRuntime().availableProcessors());
+                new HttpResources(budget, maxBodyBytes, Runtime.getRuntime().availableProcessors(), () -> contention);
         Map<EventLoop, HttpRoutes> routesByThread = new ConcurrentHashMap<>();
         transport.listenForHttp(connections, channel -> {
             HttpRoutes routes = routesByThread.computeIfAbsent(
@@ -332,6 +334,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public long getMemoryBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public void reportContention(ClientContention newContention) {
+        contention = newContention;
     }
 
     @Override

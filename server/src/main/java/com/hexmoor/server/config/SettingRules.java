@@ -46,6 +46,7 @@ final class SettingRules {
         addRange("gateway_token_lease_millis", 2000, MAX_INT);
         addRange("gateway_read_hedge_millis", 1, MAX_INT);
         addRange("gateway_target_delay_millis", 1, MAX_INT);
+        addRange("gateway_target_latency_millis", 1, MAX_INT);
         addRange("gateway_overload_grace_millis", 0, MAX_INT);
         addRange("gateway_grace_operations", 0, MAX_INT);
         addRange("gateway_min_operations_in_flight", 0, MAX_INT);

@@ -271,6 +271,7 @@ final class AdmissionControl {
         isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
                 > settings.targetDelayMillis() + (long) maxBacklogMillis;
         window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
+        runtime.reportContention(window.getContention());
         double laggingLimit = secondReplica.updateRate(window.getAdmittedCost(), maxLagMillis, nowNanos, elapsedNanos)
                 * window.getMeanLatencyNanos()
                 / 1e6;

@@ -1,4 +1,5 @@
 package com.hexmoor.server.gateway;
+import com.hexmoor.server.runtime.ClientContention;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -21,6 +22,9 @@ final class AdmissionWindow {
     /** The share of repeats is a moving average over 2 to the power of this many outcomes. */
     private static final int REPEAT_HISTORY_BITS = 10;
 
+    /** A full window keeps the latency near the target, so only a lower one shows spare capacity. */
+    private static final double LOW_CONTENTION_LATENCY_RATIO = 0.9;
+
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 
     /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
@@ -39,6 +43,8 @@ final class AdmissionWindow {
         }
     }
 
+    private final ActivePrincipals activePrincipals;
+    private final LatencyTarget latencyTarget;
     private final int targetDelayMillis;
     private final double initialCost;
     private final double burstCost;
@@ -51,10 +57,15 @@ final class AdmissionWindow {
     private long admittedCost;
     private long completedCost;
     private boolean hadCostInFlight;
+    private boolean isShared;
+    private double principalLimit = Double.POSITIVE_INFINITY;
+    private double millisSinceOutcome = Double.POSITIVE_INFINITY;
     private double meanCostInFlight;
     private double costPerMilli;
 
-    AdmissionWindow(NodeRuntime runtime, GatewaySettings settings) {
+    AdmissionWindow(NodeRuntime runtime, GatewaySettings settings, ActivePrincipals activePrincipals) {
+        this.activePrincipals = activePrincipals;
+        latencyTarget = new LatencyTarget(settings.targetLatencyMillis());
         targetDelayMillis = settings.targetDelayMillis();
         // A two-leg transfer costs 2.
         burstCost = 2.0 * settings.minOperationsInFlight();
@@ -86,13 +97,21 @@ final class AdmissionWindow {
      * backlog is below the target, and below it otherwise. Traffic that finishes within the target always fits.
      */
     double computeLimit(int backlogMillis) {
-
         double floorCost = Math.max(minCost, costPerMilli * targetDelayMillis);
         // A step that is the same on every gateway makes their shares converge.
         double stepCost = minCost * Math.max(0.25, 1 - (double) backlogMillis / targetDelayMillis);
         double adjustedCost = meanCostInFlight + stepCost + costPerMilli * (targetDelayMillis - backlogMillis);
         double maxCost = floorCost + burstCost + costPerMilli * MAX_UNREPORTED_DELAYS * targetDelayMillis;
         return Math.clamp(adjustedCost, floorCost, maxCost);
+    }
+
+    ClientContention getContention() {
+        if (!isShared) {
+            return ClientContention.NONE;
+        }
+        return millisSinceOutcome < CHARGE_TIMEOUT_MILLIS && getLatencyRatio() < LOW_CONTENTION_LATENCY_RATIO
+                ? ClientContention.LOW
+                : ClientContention.HIGH;
     }
 
     /** Returns how much the window grows for operations that wait for a ledger that has just stopped. */
@@ -102,8 +121,9 @@ final class AdmissionWindow {
 
     /** Returns whether the window has room, or principal holds less than an equal share of it or of a small reserve. */
     boolean hasRoom(PrincipalUsage principal, double limit) {
-        return costInFlight < limit
-                || (double) principal.costInFlight * activePrincipalCount < Math.max(limit, initialCost / 8);
+        return principal.costInFlight < principalLimit
+                && (costInFlight < limit
+                        || (double) principal.costInFlight * activePrincipalCount < Math.max(limit, initialCost / 8));
     }
 
     /** Returns the recent mean time from admission to outcome, by Little's law; 0 before any outcome. */
@@ -150,6 +170,12 @@ final class AdmissionWindow {
         hadCostInFlight = costInFlight > 0;
         meanCostInFlight += weight * (costInFlight - meanCostInFlight);
         costPerMilli += weight * (completedCost / elapsedMillis - costPerMilli);
+        isShared = activePrincipals.hasSeveralPrincipals(nowNanos);
+        millisSinceOutcome = completedCost > 0 ? 0 : millisSinceOutcome + elapsedMillis;
+        if (weight > 0) {
+            latencyTarget.addSample(getMeanLatencyNanos() / 1e6, elapsedMillis, meanCostInFlight <= 1.25 * initialCost);
+        }
+        principalLimit = isShared ? computePrincipalLimit() : Double.POSITIVE_INFINITY;
         completedCost = 0;
         // On a very slow cluster even the initial window is a long backlog. It changes by up to a factor of e a second.
         double growthPerSecond = Math.max(-1, 1 - maxBacklogMillis / (2.0 * targetDelayMillis));
@@ -162,6 +188,18 @@ final class AdmissionWindow {
             meanCostInFlight = Math.max(0, meanCostInFlight - charge.cost);
             changeCost(charge, -charge.cost);
         }
+    }
+
+    /**
+     * A full window gives the highest throughput but delays everyone. One of several principals therefore gets only the cost
+     * that by itself causes the target latency, by Little's law, and more room for bursts while the latency is lower.
+     */
+    private double computePrincipalLimit() {
+        return Math.max(minCost, costPerMilli * latencyTarget.getMillis() + minCost * Math.max(0, 1 - getLatencyRatio()));
+    }
+
+    private double getLatencyRatio() {
+        return getMeanLatencyNanos() / 1e6 / latencyTarget.getMillis();
     }
 
     private void changeCost(Charge charge, int change) {

@@ -34,6 +34,7 @@ final class ClientConnections {
     private final ClientOutput output;
     private final SubmissionQueues submissions;
     private final RequestHandler requests;
+    private final ActivePrincipals activePrincipals;
     private final Long2ObjectHashMap<PrincipalUsage> usageByPrincipal = new Long2ObjectHashMap<>();
     private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
     private List<String> endpoints;
@@ -46,7 +47,8 @@ final class ClientConnections {
             Timers timers,
             ClientOutput output,
             SubmissionQueues submissions,
-            RequestHandler requests) {
+            RequestHandler requests, ActivePrincipals activePrincipals) {
+        this.activePrincipals = activePrincipals;
         this.runtime = runtime;
         endpoints = listEndpoints(runtime.getCluster());
         this.settings = settings;
@@ -125,6 +127,9 @@ final class ClientConnections {
                     "length=" + frame.getRemaining() + " exceeds " + FrameLimits.MAX_CLIENT_FRAME_BYTES + " bytes");
         }
         int type = frame.readByte();
+        if (type == FrameType.SUBMIT || type == FrameType.REQUEST) {
+            activePrincipals.onClientCall(connection.getToken().principalNumber(), runtime.getNanoTime());
+        }
         switch (type) {
             case FrameType.SUBMIT -> submissions.onSubmit(connection, frame);
             case FrameType.REQUEST -> requests.onRequest(connection, frame);

@@ -32,6 +32,7 @@ public final class GatewayNode implements Node {
     private final Timers timers = new Timers();
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
+    private final ActivePrincipals activePrincipals;
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeTracker tracker;
@@ -54,7 +55,8 @@ public final class GatewayNode implements Node {
         var peerLinks = new PeerLinks(runtime);
         sequencer = new SequencerClient(runtime, peerLinks, session, events);
         relayViews = new RelayViews(runtime, peerLinks, session);
-        var window = new AdmissionWindow(runtime, settings);
+        activePrincipals = new ActivePrincipals(runtime, peerLinks);
+        var window = new AdmissionWindow(runtime, settings, activePrincipals);
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         var ticks = new TickIntervals(runtime, settings, window);
         output = new ClientOutput(runtime, settings, timers, ticks);
@@ -70,7 +72,7 @@ public final class GatewayNode implements Node {
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
                 runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
-        connections = new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests);
+        connections = new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests, activePrincipals);
     }
 
     @Override
@@ -91,6 +93,7 @@ public final class GatewayNode implements Node {
                 relayViews.onHealth(link, health);
                 sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
             }
+            case MessageType.ACTIVE_PRINCIPAL -> activePrincipals.onMessage(message);
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 // Only replicas use the ledger and the send time.

@@ -14,6 +14,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
  * @param outcomeFetchNanos how long a placed operation waits for the relays before replicas are asked
  * @param readHedgeNanos the shortest wait before a balance read is repeated on another relay
  * @param targetDelayMillis the backlog of a ledger that the admission window holds
+ * @param targetLatencyMillis the mean latency that one principal may cause while others are active
  * @param overloadGraceNanos how long operations wait for the window before their principal counts as overloading
  * @param graceOperations the number of a principal's waiting operations at which that grace period ends early
  * @param minOperationsInFlight the waiting operations that are no overload; the initial window is an eighth of it
@@ -32,6 +33,7 @@ record GatewaySettings(
         long outcomeFetchNanos,
         long readHedgeNanos,
         int targetDelayMillis,
+        int targetLatencyMillis,
         long overloadGraceNanos,
         int graceOperations,
         int minOperationsInFlight,
@@ -50,6 +52,7 @@ record GatewaySettings(
         Settings settings = runtime.getCluster().settings();
         long memoryBytes = Math.max(runtime.getMemoryBytes(), MIN_SIZING_BYTES);
         int gatewayCount = runtime.getCluster().findNodes(Role.GATEWAY).size();
+        int nodeCount = runtime.getCluster().nodes().size();
         return new GatewaySettings(
                 settings.getLong("gateway_tick_micros", -1) * 1000,
                 Math.min(settings.getInt("gateway_chunk_bytes", Integer.MAX_VALUE), SequencerClient.MAX_CHUNK_BYTES),
@@ -59,7 +62,8 @@ record GatewaySettings(
                 settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
                 settings.getInt(
                         "gateway_target_delay_millis",
-                        20 + runtime.getCluster().nodes().size() / 4),
+                        20 + nodeCount / 4),
+                settings.getInt("gateway_target_latency_millis", 14 + nodeCount / 10),
                 settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
                 settings.getInt("gateway_grace_operations", Math.max(200_000, 600_000 / gatewayCount)),
                 settings.getInt("gateway_min_operations_in_flight", Math.max(32_000, 96_000 / gatewayCount)),

@@ -30,9 +30,6 @@ public final class HttpExchange {
     /** The limit on a request's elements bounds the expansion. */
     private static final int MAX_EXPANSION_BYTES = 8 << 20;
 
-    /** A refused body is discarded this many times slower than an accepted one is read. */
-    private static final int DISCARD_COST_FACTOR = 4;
-
     /** A slower upload continues, but no longer delays the next one. */
     private static final int MIN_UPLOAD_BYTES_PER_MILLI = 4000;
 
@@ -95,25 +92,36 @@ public final class HttpExchange {
 
     /** Reserves memory for a response of about byteCount, or throws, and completes when the bandwidth allows it. */
     CompletableFuture<?> scheduleResponse(long byteCount) {
-        return completeAfter(setResponseBytes(byteCount));
+        return waitForBandwidth(resizeResponse(byteCount));
     }
 
-    private CompletableFuture<?> completeAfter(long delayNanos) {
-        var due = new CompletableFuture<Boolean>();
-        if (delayNanos == 0) {
-            due.complete(true);
-        } else {
-            channel.eventLoop().schedule(() -> due.complete(true), delayNanos, TimeUnit.NANOSECONDS);
+    private CompletableFuture<?> waitForBandwidth(long byteCount) {
+        if (byteCount <= BufferBudget.UNRESERVED_BYTES) {
+            return CompletableFuture.completedFuture(true);
         }
+        var due = new CompletableFuture<Boolean>();
+        resources
+                .bandwidthWaits
+                .addTask(principal, due)
+                .thenRun(() -> channel.eventLoop()
+                        .schedule(() -> due.complete(true), chargeBandwidth(byteCount), TimeUnit.NANOSECONDS));
         return due;
     }
 
-    /** Replaces any earlier estimate of the response's size, or throws with overloaded. Returns the bandwidth's delay. */
-    long setResponseBytes(long byteCount) {
+    /** Replaces any earlier estimate of the response's size, or throws with overloaded. */
+    void setResponseBytes(long byteCount) {
+        long changeBytes = resizeResponse(byteCount);
+        if (changeBytes != 0) {
+            chargeBandwidth(changeBytes);
+        }
+    }
+
+    /** Returns the bytes to charge to the bandwidth. */
+    private long resizeResponse(long byteCount) {
         reserveBytes(byteCount);
         long changeBytes = (byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0) - chargedResponseBytes;
         chargedResponseBytes += changeBytes;
-        return changeBytes == 0 ? 0 : chargeBandwidth(changeBytes);
+        return changeBytes;
     }
 
     /** Runs task on a JSON thread, in the principal's share. Unlike the other methods, any thread may call it. */
@@ -131,10 +139,8 @@ public final class HttpExchange {
         }
         long declaredBytes = HttpUtil.getContentLength(request, 0L);
         reserveBody(declaredBytes);
-        // One body after another: reading all of them slowly would finish them, and submit their transfers, all at
-        // once.
-        long delayNanos = declaredBytes > BufferBudget.UNRESERVED_BYTES ? chargeBandwidth(declaredBytes) : 0;
-        return completeAfter(delayNanos)
+        // Bodies that are read equally slowly would finish, and submit their transfers, all at once.
+        return waitForBandwidth(declaredBytes)
                 .thenCompose(_ -> declaredBytes > HttpConnection.SOCKET_BUFFER_BYTES
                         ? queueBody(declaredBytes)
                         : startBody(declaredBytes));
@@ -144,7 +150,7 @@ public final class HttpExchange {
         var finished = new CompletableFuture<Boolean>();
         return resources
                 .uploads
-                .addUpload(principal, finished)
+                .addTask(principal, finished)
                 .thenComposeAsync(
                         _ -> {
                             finished.completeOnTimeout(
@@ -169,7 +175,7 @@ public final class HttpExchange {
     /** Charges a part of a chunked or refused body, and returns how long to pause before the next read. */
     long chargeContent(long byteCount) {
         if (body == null) {
-            return chargeBandwidth(DISCARD_COST_FACTOR * byteCount);
+            return resources.discardBandwidth.chargeBytes(principal, byteCount);
         }
         return body.declaredBytes() == 0 ? chargeBandwidth(byteCount) : 0;
     }

@@ -60,6 +60,9 @@ public interface NodeRuntime {
     /** Returns the heap size, by which a node sizes its caches and windows. */
     long getMemoryBytes();
 
+    /** On a gateway, lets the HTTP server adapt each principal's bandwidth. */
+    default void reportContention(ClientContention contention) {}
+
     /** Logs an event; fields alternate names and values. */
     void log(System.Logger.Level level, String event, Object... fields);
 

@@ -45,6 +45,9 @@ public final class MessageType {
      */
     public static final int READ_BALANCES = 53;
 
+    /** Gateway to gateway: the varint number of a principal that has just made a call. */
+    public static final int ACTIVE_PRINCIPAL = 58;
+
     /** Relay to ledger node. */
     public static final int FEED = 60;
 

@@ -177,6 +177,44 @@ class AdmissionControlTest {
     }
 
     @Test
+    void floodKeepsTheTargetLatencyForAPrincipalOnAnotherGateway() {
+        FrameClient quiet = fixture.connectClient(
+                1, fixture.createToken("quiet", TokenRole.TRANSFER).secret());
+        for (int round = 0; round < 6; round++) {
+            client.results.clear();
+            quiet.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 1));
+            sendLoad(3 * CAPACITY, 500);
+        }
+
+        assertThat(quiet.results.values())
+                .hasSize(6)
+                .allMatch(result -> result.code() == null && result.latencyNanos() < 20 * Scheduler.MILLISECOND);
+        assertThat(findResults(null).size()).isGreaterThan(500 * CAPACITY * 95 / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void latencyThatLoadDoesNotCauseRefusesNothing(boolean hasOtherPrincipal) {
+        var distant = GatewayFixture.startWithScriptedRelays(Map.of("gateway_min_operations_in_flight", "1000"));
+        FrameClient other = hasOtherPrincipal ? distant.connectWithNewToken("other", TokenRole.TRANSFER) : distant.admin;
+        List<byte[]> items = Collections.nCopies(4, Operations.encode(createTransfer(1, USD, 1, 2, 1)));
+        for (int millis = 0; millis < 6000; millis++) {
+            if (millis % 1000 == 0) {
+                other.sendItems(FrameClient.TIMEOUT_MILLIS, items);
+            }
+            if (millis == 1000) {
+                distant.cluster
+                        .getNetwork()
+                        .setExtraLatencyNanos(distant.getGateway(0).getSelf().index(), 20 * Scheduler.MILLISECOND);
+            }
+            distant.admin.sendItems(FrameClient.TIMEOUT_MILLIS, items);
+            distant.runForMillis(1);
+        }
+
+        assertThat(distant.admin.results.values()).allMatch(result -> result.code() == null);
+    }
+
+    @Test
     void twoFloodsShareTheCostAndNotTheOperationCount() {
         FrameClient wide = fixture.connectWithNewToken("wide", TokenRole.TRANSFER);
         Operation tenLegs = createTransfer(1, USD, 1, 2, 1);
