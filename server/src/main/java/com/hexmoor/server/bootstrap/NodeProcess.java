@@ -1,5 +1,4 @@
 package com.hexmoor.server.bootstrap;
-import com.hexmoor.server.runtime.ClientContention;
 
 import com.hexmoor.client.Sockets;
 import com.hexmoor.protocol.codec.ByteReader;
@@ -37,6 +36,7 @@ import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.process.tls.TlsContexts;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.ClientContention;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;

@@ -231,9 +231,7 @@ final class AdmissionControl {
         if (relayViews.getLastReportNanos() != lastAppliedReportNanos) {
             lastAppliedReportNanos = relayViews.getLastReportNanos();
             relayOutageNanos = 0;
-            for (int ledger = 0; ledger < gates.length; ledger++) {
-                gates[ledger].applyView(relayViews.getLedger(ledger));
-            }
+            relayViews.drainChangedLedgers(ledger -> gates[ledger].applyView(relayViews.getLedger(ledger)));
         }
     }
 

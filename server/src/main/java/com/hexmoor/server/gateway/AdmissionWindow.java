@@ -1,7 +1,7 @@
 package com.hexmoor.server.gateway;
-import com.hexmoor.server.runtime.ClientContention;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.runtime.ClientContention;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.FeedProtocol;
 import java.util.ArrayDeque;
@@ -195,7 +195,8 @@ final class AdmissionWindow {
      * that by itself causes the target latency, by Little's law, and more room for bursts while the latency is lower.
      */
     private double computePrincipalLimit() {
-        return Math.max(minCost, costPerMilli * latencyTarget.getMillis() + minCost * Math.max(0, 1 - getLatencyRatio()));
+        return Math.max(
+                minCost, costPerMilli * latencyTarget.getMillis() + minCost * Math.max(0, 1 - getLatencyRatio()));
     }
 
     private double getLatencyRatio() {

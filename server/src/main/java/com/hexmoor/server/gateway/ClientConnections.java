@@ -47,7 +47,8 @@ final class ClientConnections {
             Timers timers,
             ClientOutput output,
             SubmissionQueues submissions,
-            RequestHandler requests, ActivePrincipals activePrincipals) {
+            RequestHandler requests,
+            ActivePrincipals activePrincipals) {
         this.activePrincipals = activePrincipals;
         this.runtime = runtime;
         endpoints = listEndpoints(runtime.getCluster());

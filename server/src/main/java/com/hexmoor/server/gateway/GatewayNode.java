@@ -72,7 +72,8 @@ public final class GatewayNode implements Node {
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
                 runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);
-        connections = new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests, activePrincipals);
+        connections =
+                new ClientConnections(runtime, settings, sequencer, timers, output, queues, requests, activePrincipals);
     }
 
     @Override

@@ -60,9 +60,7 @@ record GatewaySettings(
                 settings.getLong("gateway_token_lease_millis", 60_000) * NANOS_PER_MILLI,
                 settings.getLong("gateway_outcome_fetch_millis", 250) * NANOS_PER_MILLI,
                 settings.getLong("gateway_read_hedge_millis", 15) * NANOS_PER_MILLI,
-                settings.getInt(
-                        "gateway_target_delay_millis",
-                        20 + nodeCount / 4),
+                settings.getInt("gateway_target_delay_millis", 20 + nodeCount / 4),
                 settings.getInt("gateway_target_latency_millis", 14 + nodeCount / 10),
                 settings.getLong("gateway_overload_grace_millis", 1000) * NANOS_PER_MILLI,
                 settings.getInt("gateway_grace_operations", Math.max(200_000, 600_000 / gatewayCount)),

@@ -35,7 +35,8 @@ final class LatencyTarget {
         if (periodElapsedMillis >= PERIOD_MILLIS) {
             double meanMillis = weightedLatencySum / periodElapsedMillis;
             // One slow period may be a pause of the cluster.
-            baseMillis = Math.min(meanMillis, smallestWindowMillis >= 2 * PERIOD_MILLIS ? previousMeanMillis : baseMillis);
+            baseMillis =
+                    Math.min(meanMillis, smallestWindowMillis >= 2 * PERIOD_MILLIS ? previousMeanMillis : baseMillis);
             previousMeanMillis = meanMillis;
             weightedLatencySum = 0;
             periodElapsedMillis = 0;

@@ -14,12 +14,12 @@ import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.StalledIds;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Subscribes to every relay, and merges their health reports into the most favourable view of each ledger. */
@@ -60,6 +60,7 @@ final class RelayViews {
     private final List<List<Report>> reports = new ArrayList<>();
     private final List<ClusterHealth.Ledger> ledgers = new ArrayList<>();
 
+    private final BitSet changedLedgers = new BitSet();
     private long lastReportNanos;
     private long highestPosition;
 
@@ -140,6 +141,14 @@ final class RelayViews {
         return ledgers.get(ledger);
     }
 
+    /** Passes consumer each ledger whose view has changed since the last call. */
+    void drainChangedLedgers(IntConsumer consumer) {
+        for (int ledger = changedLedgers.nextSetBit(0); ledger >= 0; ledger = changedLedgers.nextSetBit(ledger + 1)) {
+            consumer.accept(ledger);
+        }
+        changedLedgers.clear();
+    }
+
     /**
      * Returns how long an answer from ledger may take because of its backlog. Asking a second time any sooner would
      * only add to the load that causes the backlog.
@@ -201,13 +210,20 @@ final class RelayViews {
 
     private void replaceReport(int ledger, Relay relay, @Nullable Report report) {
         List<Report> ledgerReports = reports.get(ledger);
-        ledgerReports.removeIf(earlier -> earlier.relay.equals(relay));
+        // The order of the reports decides the order of the live nodes, which should not change with each one.
+        int index = 0;
+        while (index < ledgerReports.size()
+                && ledgerReports.get(index).relay.config.index() < relay.config.index()) {
+            index++;
+        }
+        if (index < ledgerReports.size() && ledgerReports.get(index).relay.equals(relay)) {
+            ledgerReports.remove(index);
+        }
         if (report != null) {
-            ledgerReports.add(report);
-            // The order of the reports decides the order of the live nodes, which should not change with each one.
-            ledgerReports.sort(Comparator.comparingInt(other -> other.relay.config.index()));
+            ledgerReports.add(index, report);
         }
         ledgers.set(ledger, mergeReports(ledgerReports));
+        changedLedgers.set(ledger);
     }
 
     private static ClusterHealth.Ledger mergeReports(List<Report> freshReports) {
@@ -218,10 +234,10 @@ final class RelayViews {
         boolean silent = true;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
-        var liveNodes = new LinkedHashSet<Integer>();
+        List<Integer> liveNodes = List.of();
         for (Report report : freshReports) {
             ClusterHealth.Ledger view = report.view;
-            liveNodes.addAll(view.liveNodes());
+            liveNodes = mergeNodes(liveNodes, view.liveNodes());
             if (view.available()) {
                 available = true;
                 silent &= view.load().silent();
@@ -242,13 +258,23 @@ final class RelayViews {
                 available ? lagMillis : 0,
                 leastSaturated != null && leastSaturated.saturated(),
                 leastSaturated == null ? List.of() : leastSaturated.saturatedAccounts(),
-                List.copyOf(liveNodes),
+                liveNodes,
                 new ClusterHealth.Load(
                         available ? backlogMillis : 0,
                         fullest.freeAccountCount(),
                         fullest.accountPosition(),
                         stalledIds,
                         available && silent));
+    }
+
+    /** Allocates only if the zones disagree. */
+    private static List<Integer> mergeNodes(List<Integer> first, List<Integer> second) {
+        if (first.isEmpty()) {
+            return second;
+        }
+        return first.containsAll(second)
+                ? first
+                : Stream.concat(first.stream(), second.stream()).distinct().toList();
     }
 
     private static int rankSaturation(ClusterHealth.Ledger view) {

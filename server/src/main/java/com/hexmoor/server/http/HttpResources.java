@@ -1,8 +1,8 @@
 package com.hexmoor.server.http;
-import java.util.function.Supplier;
-import com.hexmoor.server.runtime.ClientContention;
 
 import com.hexmoor.server.process.net.BufferBudget;
+import com.hexmoor.server.runtime.ClientContention;
+import java.util.function.Supplier;
 
 /** What all HTTP connections of a node share. */
 public final class HttpResources {

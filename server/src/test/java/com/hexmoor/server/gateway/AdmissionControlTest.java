@@ -196,7 +196,8 @@ class AdmissionControlTest {
     @ValueSource(booleans = {false, true})
     void latencyThatLoadDoesNotCauseRefusesNothing(boolean hasOtherPrincipal) {
         var distant = GatewayFixture.startWithScriptedRelays(Map.of("gateway_min_operations_in_flight", "1000"));
-        FrameClient other = hasOtherPrincipal ? distant.connectWithNewToken("other", TokenRole.TRANSFER) : distant.admin;
+        FrameClient other =
+                hasOtherPrincipal ? distant.connectWithNewToken("other", TokenRole.TRANSFER) : distant.admin;
         List<byte[]> items = Collections.nCopies(4, Operations.encode(createTransfer(1, USD, 1, 2, 1)));
         for (int millis = 0; millis < 6000; millis++) {
             if (millis % 1000 == 0) {

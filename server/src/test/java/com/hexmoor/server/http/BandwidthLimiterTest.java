@@ -1,8 +1,8 @@
 package com.hexmoor.server.http;
-import com.hexmoor.server.runtime.ClientContention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.runtime.ClientContention;
 import org.junit.jupiter.api.Test;
 
 class BandwidthLimiterTest {
