@@ -118,13 +118,13 @@ final class AdmissionControl {
 
     /** Returns why operation cannot be admitted now, or null. */
     @Nullable
-    RefusalCause checkOperation(ClientConnection connection, long principal, Operation operation) {
+    RefusalCause checkOperation(ClientConnection connection, Operation operation) {
         RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
         if (cause == null && connection.fences != null) {
             cause = connection.fences.findCause(operation);
         }
         if (cause == null) {
-            cause = checkId(connection.fences, principal, operation);
+            cause = checkKeyFences(connection.fences, operation);
         }
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
@@ -301,18 +301,21 @@ final class AdmissionControl {
     }
 
     /** A fence on the whole ledger would let the archive stop fresh transfers, so only dependent ones are fenced. */
-    private @Nullable RefusalCause checkId(@Nullable RefusalFences fences, long principal, Operation operation) {
-        boolean isFenced = fences != null && fences.hasFencedKey(operation);
-        for (int index = 0; index < operation.participantCount; index++) {
-            LedgerGate gate = gates[operation.participants[index]];
-            if (isFenced || gate.refusesId(principal, operation)) {
-                if (fences != null) {
-                    fences.addKeys(operation);
-                }
-                return operation.type == Operation.UPDATE_ACCOUNT ? gate.saturatedForUpdates : gate.stalledIds;
-            }
+    RefusalCause fenceUncheckedId(@Nullable RefusalFences fences, int ledger, Operation operation) {
+        if (fences != null) {
+            fences.addKeys(operation);
         }
-        return null;
+        return operation.type == Operation.UPDATE_ACCOUNT ? gates[ledger].saturatedForUpdates : getIdRefusal(ledger);
+    }
+
+    RefusalCause getIdRefusal(int ledger) {
+        return gates[ledger].stalledIds;
+    }
+
+    private @Nullable RefusalCause checkKeyFences(@Nullable RefusalFences fences, Operation operation) {
+        return fences != null && fences.hasFencedKey(operation)
+                ? fenceUncheckedId(fences, operation.participants[0], operation)
+                : null;
     }
 
     /** A principal may take half of what the others leave. */
@@ -376,7 +379,7 @@ final class AdmissionControl {
         return lastAppliedReportNanos == 0 || openings.getCount() * gatewayCount >= freeCount ? gate.backlogged : null;
     }
 
-    private void changeOperationsInFlight(ClientConnection connection, int change) {
+    void changeOperationsInFlight(ClientConnection connection, int change) {
         operationsInFlight += change;
         connection.operationsInFlight += change;
         connection.getUsage().operationsInFlight += change;

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class ClientConnection {
     boolean isSubmissionScheduled;
 
     int operationsInFlight;
+    final RetryScore retryScore = new RetryScore();
 
     /** Null unless the client has asked for fences. */
     @Nullable

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.gateway.retry.RetryLookups;
 import com.hexmoor.server.query.QueryService;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -36,6 +37,8 @@ public final class GatewayNode implements Node {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeTracker tracker;
+    private final RetryLookups lookups;
+    private final RetryFilter retries;
     private final SubmissionHandler submissions;
     private final SubmissionQueues queues;
     private final TokenLease tokenLease;
@@ -61,9 +64,12 @@ public final class GatewayNode implements Node {
         var ticks = new TickIntervals(runtime, settings, window);
         output = new ClientOutput(runtime, settings, timers, ticks);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
-        submissions = new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, output, ticks);
-        queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         tokenLease = new TokenLease(runtime, settings, sequencer);
+        lookups = new RetryLookups(runtime, relayViews::getLedger);
+        retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
+        submissions =
+                new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, retries, output, ticks);
+        queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
@@ -95,6 +101,8 @@ public final class GatewayNode implements Node {
                 sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
             }
             case MessageType.ACTIVE_PRINCIPAL -> activePrincipals.onMessage(message);
+            case MessageType.ORIGINALS -> lookups.onOriginals(message);
+            case MessageType.ID_INTERVALS -> lookups.onIntervals(message);
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);
             case MessageType.OUTCOMES -> {
                 // Only replicas use the ledger and the send time.
@@ -115,6 +123,7 @@ public final class GatewayNode implements Node {
     public void onClusterChanged(ClusterConfig previous) {
         relayViews.updateConfiguration();
         admission.onClusterChanged();
+        lookups.onClusterChanged();
         submissions.onClusterChanged();
         connections.onClusterChanged(previous);
     }
@@ -130,6 +139,7 @@ public final class GatewayNode implements Node {
         refuseHeldOperations();
         deadlineNanos = Math.min(deadlineNanos, sequencer.doWork(nowNanos));
         relayViews.doWork(nowNanos, sequencer.getCommittedPosition());
+        deadlineNanos = Math.min(deadlineNanos, Math.min(lookups.doWork(nowNanos), retries.doWork(nowNanos)));
         deadlineNanos = Math.min(deadlineNanos, tracker.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, balanceReads.doWork(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryService.doWork(nowNanos));

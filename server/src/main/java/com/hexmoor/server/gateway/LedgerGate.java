@@ -1,10 +1,7 @@
 package com.hexmoor.server.gateway;
 
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
-import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.wire.ClusterHealth;
 import java.util.Arrays;
 
@@ -73,7 +70,7 @@ final class LedgerGate {
                 runtime,
                 "waiting_ids",
                 ErrorCode.OVERLOADED,
-                subject + " has too many checks of this principal's old ids that wait for the archive",
+                subject + " needs the archive to check this id, and the archive is slow or unavailable",
                 RefusalCause.NO_FENCE,
                 labels);
         full = new RefusalCause(
@@ -111,17 +108,6 @@ final class LedgerGate {
     /** Returns whether a debit or a condition of account is refused. */
     boolean refusesCheck(long account) {
         return isSaturated || Arrays.binarySearch(saturatedAccounts, account) >= 0 || refusesCredit(account);
-    }
-
-    boolean refusesId(long principal, Operation operation) {
-        for (int index = 0; index < load.stalledIds().size(); index++) {
-            long low = IdKeys.getLow(operation);
-            long domain = IdKey.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, low);
-            if (load.stalledIds().get(index).contains(domain, operation.idHigh, low)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     boolean refusesUpdate(long account) {

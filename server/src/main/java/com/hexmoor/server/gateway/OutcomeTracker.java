@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ResultStream;
@@ -158,6 +159,9 @@ final class OutcomeTracker {
         latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
         outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
         boolean isDuplicate = Outcome.isDuplicate(outcome);
+        if (isDuplicate && chunk.timeMillis - originalTimeMillis >= RetryScore.MIN_AGE_MILLIS) {
+            submission.connection().retryScore.addOldRetry();
+        }
         output.addOutcome(
                 submission.connection(),
                 submission.firstOperationNumber() + chunk.getItemIndex(index),

@@ -1,5 +1,6 @@
 package com.hexmoor.server.gateway;
 
+import com.hexmoor.server.gateway.retry.RetryUsage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ final class PrincipalUsage {
     final long[] readPermits = new long[ReadPermits.Kind.values().length];
 
     long operationsInFlight;
+    final RetryUsage retries = new RetryUsage();
 
     // Maintained by AdmissionWindow.
     long costInFlight;

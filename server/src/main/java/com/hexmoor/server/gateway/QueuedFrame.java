@@ -4,6 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.SubmitFrame;
+import com.hexmoor.server.gateway.retry.RetryLookup;
+import org.jspecify.annotations.Nullable;
 
 /** A SUBMIT frame with operations that are neither admitted nor refused yet. */
 final class QueuedFrame {
@@ -26,6 +28,9 @@ final class QueuedFrame {
     /** The RESUME frames that followed this one. */
     int resumeCount;
 
+    @Nullable
+    FrameLookups lookups;
+
     /** Reads frame after its type byte, and throws MalformedDataException if its framing is broken. */
     QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
         this.arrivalNanos = arrivalNanos;
@@ -42,6 +47,20 @@ final class QueuedFrame {
 
     int getMemoryBytes() {
         return items.getArray().length + OVERHEAD_BYTES;
+    }
+
+    /** Returns lookups whose scan has reached the next item. */
+    FrameLookups getOrCreateLookups() {
+        if (lookups == null || lookups.scannedCount < nextItemIndex) {
+            lookups = new FrameLookups(this);
+        }
+        return lookups;
+    }
+
+    /** Returns whether the next item has an unfinished lookup, whose work a refusal would waste. */
+    boolean awaitsLookup() {
+        RetryLookup lookup = lookups == null ? null : lookups.getLookup(nextItemIndex);
+        return lookup != null && !lookup.isFinished();
     }
 
     int getRemainingCount() {

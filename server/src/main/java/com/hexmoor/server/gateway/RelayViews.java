@@ -9,9 +9,9 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.IdStatus;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
-import com.hexmoor.server.wire.StalledIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -230,7 +230,7 @@ final class RelayViews {
         boolean available = false;
         int lagMillis = Integer.MAX_VALUE;
         int backlogMillis = Integer.MAX_VALUE;
-        List<StalledIds> stalledIds = List.of();
+        IdStatus ids = IdStatus.NONE;
         boolean silent = true;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
@@ -245,9 +245,7 @@ final class RelayViews {
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
                 fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
-                stalledIds = view.load().stalledIds().size() > stalledIds.size()
-                        ? view.load().stalledIds()
-                        : stalledIds;
+                ids = ids.mergeWith(view.load().ids());
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
                 }
@@ -263,7 +261,7 @@ final class RelayViews {
                         available ? backlogMillis : 0,
                         fullest.freeAccountCount(),
                         fullest.accountPosition(),
-                        stalledIds,
+                        ids,
                         available && silent));
     }
 

@@ -31,6 +31,7 @@ final class SubmissionHandler {
     private final AdmissionControl admission;
     private final AdmissionWindow window;
     private final OutcomeTracker tracker;
+    private final RetryFilter retries;
     private final ClientOutput output;
     private final Histogram gatewayDurations;
     private final Tick tick;
@@ -57,6 +58,7 @@ final class SubmissionHandler {
             AdmissionControl admission,
             AdmissionWindow window,
             OutcomeTracker tracker,
+            RetryFilter retries,
             ClientOutput output,
             TickIntervals ticks) {
         this.runtime = runtime;
@@ -64,6 +66,7 @@ final class SubmissionHandler {
         this.admission = admission;
         this.window = window;
         this.tracker = tracker;
+        this.retries = retries;
         this.output = output;
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
@@ -90,6 +93,7 @@ final class SubmissionHandler {
                 window.openCharge(connection.getUsage(), nowNanos));
         Token token = connection.getToken();
         ByteReader items = frame.items;
+        int firstIndex = frame.nextItemIndex;
         int admittedCount = 0;
         boolean hasOverflowed = false;
         for (int endIndex = Math.min(frame.itemCount, frame.nextItemIndex + maxCount);
@@ -104,7 +108,18 @@ final class SubmissionHandler {
                 output.addError(connection, frame.firstOperationNumber + frame.nextItemIndex, defect);
                 continue;
             }
-            RefusalCause cause = admission.checkOperation(connection, token.principalNumber(), operation);
+            // The caller decides about a wait for a lookup when that item is the first of a turn.
+            boolean mayAwaitLookup = mayWait || (frame.nextItemIndex > firstIndex && frame.awaitsLookup());
+            RetryFilter.Verdict verdict = retries.checkItem(connection, frame, operation, mayAwaitLookup, nowNanos);
+            if (verdict == RetryFilter.Verdict.ANSWERED) {
+                continue;
+            }
+            if (verdict == RetryFilter.Verdict.WAIT) {
+                items.wrap(items.getArray(), offset, remainingBytes);
+                retries.startLookups(connection, this::decodeValidItem);
+                break;
+            }
+            RefusalCause cause = admission.checkOperation(connection, operation);
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
                 addRecord(submission, frame.nextItemIndex, token);
@@ -125,6 +140,7 @@ final class SubmissionHandler {
             output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex, cause);
         }
         if (admittedCount > 0) {
+            connection.retryScore.addAdmissions(admittedCount);
             arrivals.addLong(frame.arrivalNanos);
             arrivals.addLong(admittedCount);
         }
@@ -160,6 +176,11 @@ final class SubmissionHandler {
         }
         sequencer.discardUnsentChunks();
         tracker.refuseUnsentChunks(sequencer.getLastSentSequenceNumber(), refusal);
+    }
+
+    private @Nullable Operation decodeValidItem(ByteReader encoded, Token token) {
+        item.wrap(encoded.getArray(), encoded.getOffset(), encoded.getRemaining());
+        return checkOperation(token) == null ? operation : null;
     }
 
     private Reply.@Nullable Failure checkOperation(Token token) {

@@ -175,6 +175,9 @@ final class SubmissionQueues {
         if (2 * (nowNanos - frame.arrivalNanos) >= frame.timeoutMillis * GatewaySettings.NANOS_PER_MILLI) {
             return false;
         }
+        if (frame.awaitsLookup()) {
+            return true;
+        }
         if (!isQueueLong(connection)) {
             return waitNanos < 2 * settings.overloadGraceNanos();
         }

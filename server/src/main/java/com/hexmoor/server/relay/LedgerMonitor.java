@@ -4,8 +4,8 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.IdStatus;
 import com.hexmoor.server.wire.ReplicaReport;
-import com.hexmoor.server.wire.StalledIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -149,7 +149,7 @@ final class LedgerMonitor {
     private ClusterHealth.Load describeLoad() {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport fullest = null;
-        List<StalledIds> stalledIds = List.of();
+        IdStatus ids = IdStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
         for (ReplicaPeer replica : live) {
@@ -158,8 +158,8 @@ final class LedgerMonitor {
             if (isVoter(replica)) {
                 backlogMillis = Math.min(
                         backlogMillis, Math.max(replica.lagAtReportNanos / 1_000_000, report.coldCheckDelayMillis()));
-                stalledIds = report.stalledIds().size() > stalledIds.size() ? report.stalledIds() : stalledIds;
-                unstalledCount += report.serving() && report.stalledIds().isEmpty() ? 1 : 0;
+                ids = ids.mergeWith(report.ids());
+                unstalledCount += report.serving() && !report.ids().isArchiveStalled() ? 1 : 0;
             }
             if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
                 fullest = report;
@@ -171,7 +171,7 @@ final class LedgerMonitor {
                         (int) backlogMillis,
                         fullest.freeAccountCount(),
                         fullest.executedPosition(),
-                        unstalledCount >= 2 ? List.of() : stalledIds,
+                        unstalledCount >= 2 ? new IdStatus(ids.archivedIdCount(), false) : ids,
                         live.stream()
                                 .allMatch(
                                         replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));

@@ -43,6 +43,8 @@ final class Replica implements ReplicaView {
     final CatchUp catchUp;
     final OutcomeRepair repair;
     final OutcomeServer outcomeServer;
+    final RetryServer retryServer;
+    final IdCheckRepair idRepair;
     final Checkpointer checkpointer;
     final SnapshotServer snapshotServer;
     final HistoryMaintenance maintenance;
@@ -121,6 +123,8 @@ final class Replica implements ReplicaView {
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
+        retryServer = new RetryServer(ledger, engine, idIndex);
+        idRepair = new IdCheckRepair(runtime, ledger, history, idIndex, engine.getIdCheckListener(), services.peers());
         checkpointer = new Checkpointer(runtime, engine, history, idIndex, checkpoints, metadata);
         maintenance = new HistoryMaintenance(
                 runtime,
@@ -178,6 +182,7 @@ final class Replica implements ReplicaView {
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
+        deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
         snapshotServer.doWork(nowNanos);
         if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));

@@ -176,6 +176,10 @@ final class ReplicaHost {
                 case MessageType.FETCH_SEGMENT -> current.maintenance.onFetchSegment(link, message);
                 case MessageType.SEGMENT -> current.maintenance.onSegment(link, message);
                 case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
+                case MessageType.FIND_ORIGINALS -> current.retryServer.onFindOriginals(link, message, nowNanos);
+                case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
+                case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);
+                case MessageType.ID_RESULTS -> current.idRepair.onResults(message);
                 case MessageType.QUERY -> current.queries.onQuery(link, message);
                 default -> throw new IllegalStateException("unexpected message type=" + type);
             }

@@ -7,6 +7,14 @@ public interface DiskFile extends AutoCloseable {
     /** Returns the number of bytes read, which is below length only at the end of the file. */
     int read(long fileOffset, byte[] target, int offset, int length);
 
+    /**
+     * Copies bytes of a file that no longer changes without a system call, or returns false. Uncached pages delay garbage
+     * collections while they load, so the bytes should be in the page cache.
+     */
+    default boolean tryReadMapped(long fileOffset, byte[] target, int length) {
+        return false;
+    }
+
     /** Hints that a read of these bytes follows, so that the disk can serve many at once. It never waits for data. */
     default void prefetch(long fileOffset, int length) {}
 

@@ -43,7 +43,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             out.writeVarint(load.backlogMillis)
                     .writeVarint(load.freeAccountCount)
                     .writeVarint(load.accountPosition);
-            StalledIds.encodeAll(load.stalledIds, out);
+            load.ids.encode(out);
             out.writeBoolean(load.silent);
             out.writeVarint(saturatedAccounts.size());
             saturatedAccounts.forEach(out::writeVarint);
@@ -62,7 +62,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                             in.readVarintAsInt(),
                             in.readVarint(),
                             in.readVarint(),
-                            StalledIds.decodeAll(in),
+                            IdStatus.decode(in),
                             in.readBoolean()));
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
@@ -82,16 +82,11 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      * @param silent whether every replica has unexecuted work and an overdue report
      * @param freeAccountCount how many more accounts the fullest live replica can hold after accountPosition
      */
-    public record Load(
-            int backlogMillis,
-            long freeAccountCount,
-            long accountPosition,
-            List<StalledIds> stalledIds,
-            boolean silent) {
+    public record Load(int backlogMillis, long freeAccountCount, long accountPosition, IdStatus ids, boolean silent) {
         public static final Load NONE = new Load(0, Long.MAX_VALUE, Long.MAX_VALUE);
 
         public Load(int backlogMillis, long freeAccountCount, long accountPosition) {
-            this(backlogMillis, freeAccountCount, accountPosition, List.of(), false);
+            this(backlogMillis, freeAccountCount, accountPosition, IdStatus.NONE, false);
         }
     }
 }

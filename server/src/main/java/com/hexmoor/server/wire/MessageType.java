@@ -84,6 +84,27 @@ public final class MessageType {
     /** Reply to QUERY: varint request id, then the answer. */
     public static final int QUERY_REPLY = 71;
 
+    /** Gateway to ledger node; see {@link RetryProtocol}. */
+    public static final int FIND_ORIGINALS = 110;
+
+    /** A reply to FIND_ORIGINALS. */
+    public static final int ORIGINALS = 111;
+
+    /** Gateway to ledger node: varint ledger. */
+    public static final int FETCH_ID_INTERVALS = 112;
+
+    /** Reply to FETCH_ID_INTERVALS: varint ledger, intervals that cover the archived ordered ids. */
+    public static final int ID_INTERVALS = 113;
+
+    /** Replica to sibling: varint ledger, then ascending positions as varint deltas. */
+    public static final int FETCH_ID_RESULTS = 114;
+
+    /**
+     * Reply to FETCH_ID_RESULTS: varint ledger, then for each decided operation the varints position, original position or 0,
+     * and original time, and whether the contents are equal.
+     */
+    public static final int ID_RESULTS = 115;
+
     /** Replica to sibling: varint ledger, varint request id, kind and name of an immutable file, varint file offset. */
     public static final int FETCH_SEGMENT = 77;
 

@@ -22,7 +22,7 @@ public record ReplicaReport(
         List<Hash> hashes,
         int coldCheckDelayMillis,
         long freeAccountCount,
-        List<StalledIds> stalledIds) {
+        IdStatus ids) {
     private static final int MAX_VARINT_BYTES = 10;
 
     /** Creates the report of a replica with no cold check and no limit on its accounts. */
@@ -32,7 +32,7 @@ public record ReplicaReport(
             boolean saturated,
             List<Long> saturatedAccounts,
             List<Hash> hashes) {
-        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE, List.of());
+        this(executedPosition, serving, saturated, saturatedAccounts, hashes, 0, Long.MAX_VALUE, IdStatus.NONE);
     }
 
     /** What a hash covers. The ordinal is its encoding. */
@@ -50,7 +50,7 @@ public record ReplicaReport(
     public void encode(ByteWriter out, int maxAccountBytes) {
         out.writeVarint(executedPosition).writeBoolean(serving).writeBoolean(saturated);
         out.writeVarint(coldCheckDelayMillis).writeVarint(freeAccountCount);
-        StalledIds.encodeAll(stalledIds, out);
+        ids.encode(out);
         int accountCount = Math.min(saturatedAccounts.size(), maxAccountBytes / MAX_VARINT_BYTES);
         out.writeVarint(accountCount);
         saturatedAccounts.subList(0, accountCount).forEach(out::writeVarint);
@@ -68,7 +68,7 @@ public record ReplicaReport(
                 new ArrayList<>(),
                 in.readVarintAsInt(),
                 in.readVarint(),
-                StalledIds.decodeAll(in));
+                IdStatus.decode(in));
         for (int count = in.readCount(); count > 0; count--) {
             report.saturatedAccounts.add(in.readVarint());
         }

@@ -5,14 +5,18 @@ import static com.hexmoor.server.gateway.Operations.USD;
 import static com.hexmoor.server.gateway.Operations.createTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
-import com.hexmoor.server.engine.rules.IdKeys;
-import com.hexmoor.server.storage.ids.IdKey;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.wire.ClusterHealth;
-import com.hexmoor.server.wire.StalledIds;
+import com.hexmoor.server.wire.IdStatus;
+import com.hexmoor.server.wire.MessageType;
+import com.hexmoor.server.wire.RetryProtocol;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,18 +24,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayFenceTest {
-    private static final long ADMIN_PRINCIPAL = 1;
-
     @Test
     void refusedIdFencesOnlyTheOperationsWhoseResultsCouldDependOnIt() {
         var fixture = GatewayFixture.startWithScriptedRelays(Map.of());
         FrameClient client = fixture.openLink(0);
         client.sendFrame(new Hello(Hello.VERSION, GatewayFixture.ADMIN_SECRET, true)::encode);
         Operation funding = createTransfer(5, USD, 1, 2, 1);
-        long domain = IdKey.getDomain(IdKeys.getSpace(ADMIN_PRINCIPAL, funding), funding.idHigh, funding.idLow);
-        var load = new ClusterHealth.Load(
-                0, Long.MAX_VALUE, Long.MAX_VALUE, List.of(new StalledIds(domain, funding.idHigh, 10)), false);
-        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(8), load);
+        int replica = fixture.cluster.getConfig().findReplicas(USD).getFirst().index();
+        fixture.cluster.getMachine(replica).start(_ -> new ScriptedNode(GatewayFenceTest::failLookup));
+        var load = new ClusterHealth.Load(0, Long.MAX_VALUE, Long.MAX_VALUE, new IdStatus(0, true), false);
+        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica), load);
         fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
         fixture.runForMillis(200);
         assertThat(client.submitOperation(funding).code()).isEqualTo(ErrorCode.OVERLOADED);
@@ -73,6 +75,13 @@ class GatewayFenceTest {
             assertThat(client.submitOperation(createTransfer(3, ledger, 1, 2, 1))
                             .code())
                     .isEqualTo(ErrorCode.OVERLOADED);
+        }
+    }
+
+    private static void failLookup(Link link, ByteReader request) {
+        if (request.readByte() == MessageType.FIND_ORIGINALS && request.readVarint() == USD) {
+            var reply = new ByteWriter().writeByte(MessageType.ORIGINALS).writeVarint(request.readVarint());
+            link.send(reply.writeBoolean(true).writeVarint(0).writeByte(RetryProtocol.ARCHIVED_ID));
         }
     }
 }

@@ -126,7 +126,7 @@ final class ScriptedRelay implements Node {
             QueuedChunk chunk = queue.removeFirst();
             var results = new ResultStream();
             for (int offset = 0; offset < chunk.operationCount; offset++) {
-                results.addOutcome(chunk.firstPosition + offset, outcome, 0, 0);
+                results.addOutcome(chunk.firstPosition + offset, outcome, 0, runtime.getEpochMillis());
             }
             sendResults(gateways.get(chunk.session), results);
         }

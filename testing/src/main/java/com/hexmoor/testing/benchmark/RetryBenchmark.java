@@ -102,7 +102,7 @@ public final class RetryBenchmark implements ResultListener {
                         + index % RECENT_COUNT);
         runPhase("original in the same batch", count, index -> 2 * count + index / COPIES_PER_UNDECIDED);
         runPhase("old originals in order", count, index -> index);
-        runPhase("old originals at random", count / 8, _ -> random.nextInt(count));
+        runPhase("old originals at random", count / 2, _ -> random.nextInt(count));
     }
 
     private void runPhase(String name, int count, IntUnaryOperator getNumber) {

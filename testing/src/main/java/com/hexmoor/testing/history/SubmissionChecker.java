@@ -113,9 +113,10 @@ final class SubmissionChecker {
                 .map(Submission::getResult)
                 .filter(result -> result != null && result.duplicate())
                 .count();
+        // A gateway may answer an old retry without sequencing it.
         require(
-                duplicateCount < entries.size(),
-                "a duplicate has its own position",
+                history.hasHiddenRetries() || duplicateCount < candidates.size(),
+                "a duplicate repeats another submission",
                 () -> entries + " come from " + candidates);
     }
 

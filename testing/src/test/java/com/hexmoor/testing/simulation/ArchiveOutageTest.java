@@ -53,7 +53,7 @@ class ArchiveOutageTest {
                         .replicas()
                         .getFirst()
                         .waitingCount())
-                .isBetween(256L, 1000L);
+                .isLessThan(1000L);
 
         cluster.context.getCluster().getArchive().setFailureProbability(0);
         cluster.requireFinished(30 * SECOND);

@@ -3,11 +3,26 @@ package com.hexmoor.server.engine.plan;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lets the id index confirm its candidates against a history. */
 public final class HistoryIdRecords implements IdRecords {
+    private record ScannerMatcher(HistoryScanner scanner, RecordMatcher matcher) implements Matcher {
+        @Override
+        public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
+            return matcher.matchRecord(scanner.readRecord(position), key, payload);
+        }
+
+        @Override
+        public boolean isOnDisk(long position) {
+            return position > scanner.getLocalPosition() && position <= scanner.getWrittenPosition();
+        }
+    }
+
     private final History history;
     private final HistoryRecord record = new HistoryRecord();
     private final RecordMatcher nodeMatcher = new RecordMatcher();
@@ -45,9 +60,7 @@ public final class HistoryIdRecords implements IdRecords {
                 maxPosition,
                 queue,
                 scanner -> {
-                    var matcher = new RecordMatcher();
-                    task.accept((position, key, payload) ->
-                            matcher.matchRecord(scanner.readRecord(position), key, payload));
+                    task.accept(new ScannerMatcher(scanner, new RecordMatcher()));
                     return true;
                 },
                 _ -> onDone.run(),

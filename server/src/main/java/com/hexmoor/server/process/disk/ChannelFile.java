@@ -20,12 +20,14 @@ final class ChannelFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
     private final Consumer<Throwable> onFatalError;
+    private final FileMapping mapping;
     private @Nullable PageCacheHints hints;
 
     ChannelFile(Path path, FileChannel channel, Consumer<Throwable> onFatalError) {
         this.path = path;
         this.channel = channel;
         this.onFatalError = onFatalError;
+        mapping = new FileMapping(channel);
     }
 
     static UncheckedIOException describeFailure(String verb, Path path, IOException cause) {
@@ -56,6 +58,11 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("read", path, e);
         }
+    }
+
+    @Override
+    public boolean tryReadMapped(long fileOffset, byte[] target, int length) {
+        return mapping.tryRead(fileOffset, target, length);
     }
 
     @Override
@@ -118,6 +125,7 @@ final class ChannelFile implements DiskFile {
             throw describeFailure("close", path, e);
         } finally {
             closeHints();
+            mapping.close();
         }
     }
 

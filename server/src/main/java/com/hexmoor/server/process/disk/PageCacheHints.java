@@ -8,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -22,6 +23,7 @@ final class PageCacheHints {
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
+    private static final int MADV_RANDOM = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
     /** Linked at first use, which nodes without files never reach. */
@@ -32,6 +34,8 @@ final class PageCacheHints {
                 "posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         static final MethodHandle SYNC_FILE_RANGE = linkFunction(
                 "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle MADVISE =
+                linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
         static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     }
 
@@ -43,6 +47,15 @@ final class PageCacheHints {
             descriptor = (int) LibC.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call open for path=" + path, failure);
+        }
+    }
+
+    /** Makes a fault in mapping read only its own page. */
+    static void disableReadAhead(MemorySegment mapping) {
+        try {
+            int _ = (int) LibC.MADVISE.invokeExact(mapping, mapping.byteSize(), MADV_RANDOM);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call madvise", failure);
         }
     }
 

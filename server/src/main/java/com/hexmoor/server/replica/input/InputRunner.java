@@ -30,9 +30,6 @@ public final class InputRunner {
     /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
     private static final int MAX_STALLED_CHECKS = 125_000;
 
-    /** Operations that wait for the archive then take about a quarter of the node's graph memory. */
-    private static final int HEAP_BYTES_PER_ARCHIVE_CHECK = 32 << 10;
-
     private final LedgerEngine engine;
     private final Inbox inbox;
     private final History history;
@@ -48,7 +45,6 @@ public final class InputRunner {
     private final long maxJoinedBytes;
 
     private final int maxUnsettledPerAccount;
-    private final int maxArchiveCheckCount;
     private final HeapBudget.Share memory;
     private boolean isReplayingOwnHistory = true;
     /** The input executed since the last {@link #doWork}. */
@@ -79,8 +75,6 @@ public final class InputRunner {
         this.repairDelayNanos = repairDelayNanos;
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
-        long fittingCount = Math.min(runtime.getMemoryBytes() / HEAP_BYTES_PER_ARCHIVE_CHECK, maxUndecidedCount / 4);
-        maxArchiveCheckCount = Math.clamp(fittingCount, 256, MAX_STALLED_CHECKS / 2);
         this.memory = memory;
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
 
@@ -137,7 +131,7 @@ public final class InputRunner {
                 engine.collectHashes(),
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 memory.getFreeAccountCount(),
-                idIndex.findStalledIds(maxArchiveCheckCount));
+                idIndex.pollStatus());
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */

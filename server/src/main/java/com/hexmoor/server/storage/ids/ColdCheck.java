@@ -3,7 +3,6 @@ package com.hexmoor.server.storage.ids;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class ColdCheck {
     final long position;
 
     final byte[] payload;
-    final @Nullable LongConsumer onLookedUp;
+    final @Nullable IdLookup lookup;
 
     State state = State.SEARCH;
     /** Whether the filter left open that the runs which it covers hold the key. */
@@ -41,6 +40,21 @@ final class ColdCheck {
 
     /** Whether it has waited for the archive or a retry. Only the node thread uses it. */
     boolean isSlow;
+
+    /** Whether its result has been reported, possibly while a task still runs it. Only the node thread uses it. */
+    boolean isDelivered;
+
+    /** Whether the buffers must be searched if the files lack the key. */
+    boolean hasSkippedBuffers;
+
+    /** The sealed partitions through this position are known to lack the key. */
+    long skippedPosition;
+
+    /** The end of the sealed partitions in the last search. */
+    long viewPosition;
+
+    @Nullable
+    ColdCheck nextInBucket;
 
     long[] candidates = NO_CANDIDATES;
     IdRecords.@Nullable Original original;
@@ -60,11 +74,32 @@ final class ColdCheck {
     @Nullable
     ColdCheck newer;
 
-    ColdCheck(IdKey key, long position, byte[] payload, @Nullable LongConsumer onLookedUp) {
+    ColdCheck(IdKey key, long position, byte[] payload, @Nullable IdLookup lookup) {
         this.key = key;
         this.position = position;
         this.payload = payload;
-        this.onLookedUp = onLookedUp;
+        this.lookup = lookup;
+    }
+
+    /** Returns the heap of a lookup or of its cached result. */
+    static int estimateBytes(byte[] payload) {
+        return payload.length + 200;
+    }
+
+    long getOldestCandidate() {
+        long oldest = Long.MAX_VALUE;
+        for (long candidate : candidates) {
+            oldest = Math.min(oldest, candidate);
+        }
+        return oldest;
+    }
+
+    long getNewestCandidate() {
+        long newest = 0;
+        for (long candidate : candidates) {
+            newest = Math.max(newest, candidate);
+        }
+        return newest;
     }
 
     boolean isIn(IdIntervals intervals) {

@@ -1,12 +1,15 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.ids.ColdCheckPool.Batch;
+import com.hexmoor.server.storage.ids.ColdCheckPool.Policy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,45 +17,11 @@ import org.jspecify.annotations.Nullable;
  * those that need only the local disk never wait for it.
  */
 final class ColdCheckRunner {
-    /** More would only split the searches into smaller batches. */
-    private static final int LOCAL_THREAD_COUNT = 4;
-
-    private static final int ARCHIVE_THREAD_COUNT = 16;
-
-    private static final int LOCAL_SEARCH_BATCH_SIZE = 1024;
-    private static final int MIN_LOCAL_BATCH_SIZE = 32;
-    private static final int MAX_BATCH_SIZE = 256;
     private static final int RETRY_COUNT = 32;
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
+
     /** A read from the page cache takes a tenth of this. */
     private static final long SLOW_READ_NANOS = 30_000;
-
-    /** The threads for one kind of storage, and the checks that wait for them. */
-    private static final class Pool {
-        final ArrayDeque<ColdCheck> searches = new ArrayDeque<>();
-        final ArrayDeque<ColdCheck> matches = new ArrayDeque<>();
-        final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
-        /** When the longest-waiting check of each running batch was queued. */
-        final List<Long> runningQueuedNanos = new ArrayList<>();
-
-        int runningCount;
-
-        int getCheckCount() {
-            return searches.size() + matches.size() + runningCount;
-        }
-
-        List<ColdCheck> takeBatch(ArrayDeque<ColdCheck> checks, int batchSize) {
-            List<ColdCheck> batch = new ArrayList<>(Math.min(checks.size(), batchSize));
-            while (!checks.isEmpty() && batch.size() < batchSize) {
-                batch.add(checks.remove());
-            }
-            runningCount += batch.size();
-            runningQueuedNanos.add(findQueuedNanos(batch));
-            return batch;
-        }
-    }
-
-    private record Worker(BackgroundQueue queue, ColdSearch search) {}
 
     /** The checks that are done, and the lookups that have failed. */
     final ArrayDeque<ColdCheck> finished = new ArrayDeque<>();
@@ -60,8 +29,10 @@ final class ColdCheckRunner {
     private final NodeRuntime runtime;
     private final IdRecords records;
     private final SealedFiles sealedFiles;
-    private final Pool local = new Pool();
-    private final Pool archived = new Pool();
+    private final long partitionPositions;
+    private final ColdCheckPool local;
+    private final ColdCheckPool archived;
+    private final LookupCache cache;
     private final ArrayDeque<ColdCheck> failed = new ArrayDeque<>();
     private long nextRetryNanos;
     private long readCount;
@@ -79,56 +50,62 @@ final class ColdCheckRunner {
         this.runtime = runtime;
         this.records = records;
         this.sealedFiles = sealedFiles;
+        partitionPositions = limits.partitionPositions();
         var summaries = new SummaryCache(limits.summaryCacheBytes());
-        for (int index = 0; index < LOCAL_THREAD_COUNT; index++) {
-            local.idleWorkers.add(new Worker(
-                    runtime.createBackgroundQueue("id-check"),
-                    new ColdSearch(directory, sealedFiles, summaries, null)));
-        }
-        for (int index = 0; index < ARCHIVE_THREAD_COUNT; index++) {
-            archived.idleWorkers.add(new Worker(
-                    runtime.createBackgroundQueue("id-archive-check"),
-                    new ColdSearch(directory, sealedFiles, summaries, archive)));
-        }
+        local = createPool(Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+        int maxRangePageCount = Math.clamp(runtime.getMemoryBytes() >> 21, 16, 1024);
+        archived = createPool(
+                Policy.ARCHIVE,
+                "id-archive-check",
+                () -> new ColdSearch(directory, sealedFiles, summaries, archive, maxRangePageCount));
+        cache = new LookupCache(getMaxLookupBytes());
     }
 
     /** Queues check for its next step. */
     void add(ColdCheck check) {
-        if (check.state == ColdCheck.State.MATCH && records.isInMemory(getOldestCandidate(check))) {
+        if (check.isDelivered) {
+            return;
+        }
+        if (check.state == ColdCheck.State.MATCH && records.isInMemory(check.getOldestCandidate())) {
             check.hasFailed = false;
             check.matchCandidates(records.getMatcher());
         }
-        boolean needsArchive = check.state == ColdCheck.State.ARCHIVE_SEARCH
-                || (check.state == ColdCheck.State.MATCH && getOldestCandidate(check) <= records.getLocalPosition());
+        if (needsArchive(check)) {
+            check.isSlow |= check.lookup != null;
+            cache.applyTo(check);
+        }
+        boolean needsArchive = needsArchive(check);
         check.isSlow |= needsArchive || check.hasFailed;
-        Pool pool = needsArchive ? archived : local;
-        if (check.state == ColdCheck.State.DONE || (check.hasFailed && check.onLookedUp != null)) {
+        if (needsArchive && check.lookup != null) {
+            check.lookup.onArchiveNeeded(check.state == ColdCheck.State.MATCH);
+        }
+        if (check.state == ColdCheck.State.DONE) {
+            if (check.isSlow && check.lookup != null) {
+                cache.addResult(check);
+            }
             finished.add(check);
-        } else if (check.hasFailed) {
-            failed.add(check);
-        } else {
-            check.queuedNanos = check.isSlow || check.isFollower ? runtime.getNanoTime() : check.startNanos;
-            (check.state == ColdCheck.State.MATCH ? pool.matches : pool.searches).add(check);
+            return;
+        }
+        check.queuedNanos = check.isSlow || check.isFollower ? runtime.getNanoTime() : check.startNanos;
+        if (check.hasFailed || !(needsArchive ? archived : local).tryAdd(check)) {
+            check.hasFailed = true;
+            (check.lookup == null ? failed : finished).add(check);
         }
     }
 
-    /** Returns the number of checks that wait only for the local disk. */
+    /** Returns the number of operations that wait only for the local disk. */
     int getLocalCount() {
-        return local.getCheckCount();
+        return local.getOperationCount();
     }
 
-    /** Returns how long checks have been waiting for the local disk. */
+    /** Returns how long operations have been waiting for the local disk. */
     long getLocalDelayNanos(long nowNanos) {
-        long queuedNanos = local.runningQueuedNanos.stream().reduce(nowNanos, Math::min);
-        for (ArrayDeque<ColdCheck> checks : List.of(local.searches, local.matches)) {
-            queuedNanos = checks.isEmpty() ? queuedNanos : Math.min(queuedNanos, checks.getFirst().queuedNanos);
-        }
-        return nowNanos - queuedNanos;
+        return local.getDelayNanos(nowNanos);
     }
 
-    /** Returns the number of checks that wait for the archive or for a retry. */
+    /** Returns the number of operations that wait for the archive or for a retry. */
     int getSlowCount() {
-        return archived.getCheckCount() + failed.size();
+        return archived.getOperationCount() + failed.size();
     }
 
     long getReadCount() {
@@ -144,29 +121,40 @@ final class ColdCheckRunner {
             nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
             retryChecks(RETRY_COUNT);
         }
-        startBatches(local, view);
-        startBatches(archived, view);
-        return failed.isEmpty() ? Long.MAX_VALUE : nextRetryNanos;
+        long deadlineNanos = Math.min(
+                local.startBatches(nowNanos, batch -> startBatch(local, batch, view)),
+                archived.startBatches(nowNanos, batch -> startBatch(archived, batch, view)));
+        return failed.isEmpty() ? deadlineNanos : Math.min(deadlineNanos, nextRetryNanos);
+    }
+
+    /** Drops the waiting checks whose results came from elsewhere. */
+    void removeDelivered() {
+        failed.removeIf(check -> check.isDelivered);
+        local.removeDelivered();
+        archived.removeDelivered();
     }
 
     void close() {
         isClosed = true;
     }
 
-    private static Long findQueuedNanos(List<ColdCheck> batch) {
-        long queuedNanos = Long.MAX_VALUE;
-        for (ColdCheck check : batch) {
-            queuedNanos = Math.min(queuedNanos, check.queuedNanos);
-        }
-        return queuedNanos;
+    private long getMaxLookupBytes() {
+        long replicaBytes = runtime.getMemoryBytes()
+                / Math.max(1, runtime.getSelf().ledgers().size());
+        return Math.clamp(replicaBytes / 64, 64 << 10, 8 << 20);
     }
 
-    private static long getOldestCandidate(ColdCheck check) {
-        long oldest = Long.MAX_VALUE;
-        for (long candidate : check.candidates) {
-            oldest = Math.min(oldest, candidate);
-        }
-        return oldest;
+    private ColdCheckPool createPool(Policy policy, String threadName, Supplier<ColdSearch> createSearch) {
+        List<ColdCheckPool.Worker> workers = Stream.generate(
+                        () -> new ColdCheckPool.Worker(runtime.createBackgroundQueue(threadName), createSearch.get()))
+                .limit(policy.threadCount())
+                .toList();
+        return new ColdCheckPool(policy, workers, getMaxLookupBytes());
+    }
+
+    private boolean needsArchive(ColdCheck check) {
+        return check.state == ColdCheck.State.ARCHIVE_SEARCH
+                || (check.state == ColdCheck.State.MATCH && check.getOldestCandidate() <= records.getLocalPosition());
     }
 
     private void retryChecks(int maxCount) {
@@ -177,48 +165,44 @@ final class ColdCheckRunner {
         }
     }
 
-    private void startBatches(Pool pool, IdView view) {
-        while (!pool.idleWorkers.isEmpty() && !(pool.matches.isEmpty() && pool.searches.isEmpty())) {
-            // Latency dominates a read of a record or of the archive, so those are spread over all threads.
-            int waitingCount = pool.searches.size() + pool.matches.size();
-            int batchSize = Math.clamp(
-                    Math.ceilDiv(waitingCount, pool == local ? LOCAL_THREAD_COUNT : ARCHIVE_THREAD_COUNT),
-                    pool == local ? MIN_LOCAL_BATCH_SIZE : 1,
-                    MAX_BATCH_SIZE);
-            if (pool.searches.isEmpty()
-                    || (!pool.matches.isEmpty()
-                            && pool.matches.getFirst().startNanos <= pool.searches.getFirst().startNanos)) {
-                startMatches(pool, pool.idleWorkers.pop(), pool.takeBatch(pool.matches, batchSize));
+    private void startBatch(ColdCheckPool pool, Batch batch, IdView view) {
+        List<ColdCheck> searches = new ArrayList<>(batch.checks.size());
+        List<ColdCheck> matches = new ArrayList<>();
+        long maxPosition = 0;
+        for (ColdCheck check : batch.checks) {
+            if (check.state == ColdCheck.State.MATCH) {
+                matches.add(check);
+                maxPosition = Math.max(maxPosition, check.getNewestCandidate());
             } else {
-                startSearches(
-                        pool,
-                        pool.idleWorkers.pop(),
-                        pool.takeBatch(pool.searches, pool == local ? LOCAL_SEARCH_BATCH_SIZE : batchSize),
-                        view);
+                searches.add(check);
             }
         }
+        ColdSearch search = batch.worker.search();
+        if (!searches.isEmpty()) {
+            view.retain();
+            batch.worker.queue().execute(() -> runSearches(pool, search, searches, view), () -> {
+                readCount += search.readCount;
+                search.sealedReadCounts.forEach(sealedFiles::countReads);
+            });
+        }
+        // The queue runs this directly after the searches, so their candidates need no second wake-up.
+        records.scan(
+                maxPosition,
+                batch.worker.queue(),
+                matcher -> runMatches(matcher, searches, matches),
+                () -> finishBatch(pool, batch));
     }
 
-    private void startSearches(Pool pool, Worker worker, List<ColdCheck> batch, IdView view) {
-        view.retain();
-        worker.queue.execute(() -> runSearches(pool, worker.search, batch, view), () -> {
-            readCount += worker.search.readCount;
-            worker.search.sealedReadCounts.forEach(sealedFiles::countReads);
-            if (pool == archived) {
-                batch.forEach(check -> check.hasFailed = check.state == ColdCheck.State.ARCHIVE_SEARCH);
-            }
-            finishBatch(pool, worker, batch);
-        });
-    }
-
-    private void runSearches(Pool pool, ColdSearch search, List<ColdCheck> batch, IdView view) {
+    private void runSearches(ColdCheckPool pool, ColdSearch search, List<ColdCheck> checks, IdView view) {
         try {
             if (!isClosed) {
                 long startNanos = runtime.getNanoTime();
-                search.findCandidates(view, batch, isDiskSlow);
+                search.findCandidates(view, checks, isDiskSlow);
                 // Prefetching makes reads look faster, so a slow disk counts as slow down to a lower threshold.
                 long thresholdNanos = search.readCount * (isDiskSlow ? SLOW_READ_NANOS / 4 : SLOW_READ_NANOS);
-                if (pool == local && search.readCount > 1) {
+                if (pool.equals(archived)) {
+                    checks.forEach(check -> check.hasFailed = check.state == ColdCheck.State.ARCHIVE_SEARCH);
+                } else if (search.readCount > 1) {
                     isDiskSlow = runtime.getNanoTime() - startNanos > thresholdNanos;
                 }
             }
@@ -229,38 +213,42 @@ final class ColdCheckRunner {
         }
     }
 
-    private void startMatches(Pool pool, Worker worker, List<ColdCheck> batch) {
-        long maxPosition = 0;
-        for (ColdCheck check : batch) {
-            for (long candidate : check.candidates) {
-                maxPosition = Math.max(maxPosition, candidate);
+    private void runMatches(IdRecords.Matcher matcher, List<ColdCheck> searched, List<ColdCheck> matches) {
+        for (ColdCheck check : searched) {
+            if (check.state == ColdCheck.State.MATCH
+                    && matcher.isOnDisk(check.getOldestCandidate())
+                    && matcher.isOnDisk(check.getNewestCandidate())) {
+                matches.add(check);
             }
         }
-        records.scan(
-                maxPosition,
-                worker.queue,
-                matcher -> {
-                    // Neighboring records share a read.
-                    batch.sort(Comparator.comparingLong(ColdCheckRunner::getOldestCandidate));
-                    for (ColdCheck check : batch) {
-                        // An unavailable record ends the task here, and the later checks are queued again.
-                        check.hasFailed = true;
-                        check.matchCandidates(matcher);
-                        check.hasFailed = false;
-                    }
-                },
-                () -> finishBatch(pool, worker, batch));
+        // Neighboring records share a read.
+        matches.sort(Comparator.comparingLong(ColdCheck::getOldestCandidate));
+        int index = 0;
+        try {
+            for (; index < matches.size(); index++) {
+                matches.get(index).matchCandidates(matcher);
+            }
+        } finally {
+            if (index < matches.size()) {
+                markFailed(matches.subList(index, matches.size()));
+            }
+        }
     }
 
-    private void finishBatch(Pool pool, Worker worker, List<ColdCheck> batch) {
+    /** The first check's record is unavailable. Lookups of nearby records fail too, to spare a request for each. */
+    private void markFailed(List<ColdCheck> unmatched) {
+        long endPosition = unmatched.getFirst().getOldestCandidate() + partitionPositions / 16;
+        unmatched.forEach(check -> check.hasFailed = check.lookup != null && check.getOldestCandidate() < endPosition);
+        unmatched.getFirst().hasFailed = true;
+    }
+
+    private void finishBatch(ColdCheckPool pool, Batch batch) {
         if (isClosed || corruption != null) {
             return;
         }
-        pool.idleWorkers.push(worker);
-        pool.runningCount -= batch.size();
-        pool.runningQueuedNanos.remove(findQueuedNanos(batch));
+        pool.finishBatch(batch);
         int recoveredCount = 0;
-        for (ColdCheck check : batch) {
+        for (ColdCheck check : batch.checks) {
             recoveredCount += check.isSlow && check.state == ColdCheck.State.DONE ? 1 : 0;
             add(check);
         }

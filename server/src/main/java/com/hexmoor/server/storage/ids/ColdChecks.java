@@ -4,10 +4,13 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,18 +21,22 @@ final class ColdChecks {
     private final ColdCheckRunner runner;
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
-    private final Map<IdKey, ColdCheck> leaders = new HashMap<>();
+    private final ToLongFunction<IdKey> findInBuffers;
+    private final ColdCheckTable leaders = new ColdCheckTable();
     /** Only the node thread may queue a check, and claims may run on a worker. */
     private final List<ColdCheck> added = new ArrayList<>();
-    /** The number of leaders by the low bits of their hashes, which spares nearly every claim a lookup. */
-    private final int[] leaderCounts = new int[1024];
 
     private @Nullable ColdCheck oldest;
     private @Nullable ColdCheck newest;
     private long startedCount;
     private int unfinishedCount;
 
-    ColdChecks(ColdCheckRunner runner, IdRecords records, ObjLongConsumer<IdKey> claimId) {
+    ColdChecks(
+            ColdCheckRunner runner,
+            IdRecords records,
+            ObjLongConsumer<IdKey> claimId,
+            ToLongFunction<IdKey> findInBuffers) {
+        this.findInBuffers = findInBuffers;
         this.runner = runner;
         this.records = records;
         this.claimId = claimId;
@@ -57,20 +64,21 @@ final class ColdChecks {
 
     /** Returns whether an operation's search for this key is unfinished. */
     boolean hasLeader(long hash, long space, long high, long low) {
-        return leaderCounts[getCountIndex(hash)] > 0 && leaders.containsKey(new IdKey(hash, space, high, low));
+        return leaders.findCheck(hash, space, high, low) != null;
     }
 
     /** Operations with one key must be added in their order. */
     void add(ColdCheck check) {
-        boolean mayLead = check.onLookedUp == null && check.state == ColdCheck.State.SEARCH;
-        ColdCheck leader = mayLead ? leaders.putIfAbsent(check.key, check) : leaders.get(check.key);
-        if (leader != null && leader.isSlow && check.onLookedUp != null) {
+        ColdCheck leader = leaders.findCheck(check.key);
+        if (leader != null && leader.isSlow && check.lookup != null) {
             // Clients repeat their lookups, which would accumulate during an outage.
+            check.lookup.onArchiveNeeded(true);
             check.hasFailed = true;
         } else if (leader != null) {
             leader.addFollower(check);
+        } else if (check.lookup == null && check.state == ColdCheck.State.SEARCH) {
+            leaders.addCheck(check);
         }
-        leaderCounts[getCountIndex(check.key.hash())] += mayLead && leader == null ? 1 : 0;
         added.add(check);
         unfinishedCount++;
     }
@@ -79,7 +87,7 @@ final class ColdChecks {
         for (int index = 0; index < added.size(); index++) {
             ColdCheck check = added.get(index);
             check.startNanos = nowNanos;
-            if (check.onLookedUp == null) {
+            if (check.lookup == null) {
                 startedCount++;
                 link(check);
             }
@@ -98,21 +106,30 @@ final class ColdChecks {
     int deliverResults(IdCheckListener listener) {
         int deliveredCount = 0;
         for (ColdCheck check = runner.finished.poll(); check != null; check = runner.finished.poll()) {
-            if (check.onLookedUp != null) {
-                unfinishedCount--;
-                long position = check.original == null ? IdIndex.NOT_FOUND : check.original.position();
-                check.onLookedUp.accept(check.hasFailed ? IdIndex.UNAVAILABLE : position);
-            } else if (refreshOutcome(check)) {
-                deliverResult(check, listener);
+            if (check.lookup != null) {
+                deliverLookup(check, check.lookup);
+            } else if (!check.isDelivered && refreshOutcome(check)) {
+                deliverResult(check, check.original, listener);
                 deliveredCount++;
             }
         }
         return deliveredCount;
     }
 
-    @Nullable
-    ColdCheck getOldest() {
-        return oldest;
+    /** Returns the ascending positions of the operations that wait for the archive or for a retry. */
+    LongStream streamSlowPositions() {
+        return streamSlowChecks().mapToLong(check -> check.position);
+    }
+
+    /** Reports the slow checks whose results are in originalsByPosition; an empty one means that the id is fresh. */
+    void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
+        for (ColdCheck check : streamSlowChecks().toList()) {
+            Optional<IdRecords.Original> original = originalsByPosition.get(check.position);
+            if (original != null) {
+                deliverResult(check, original.orElse(null), listener);
+            }
+        }
+        runner.removeDelivered();
     }
 
     long getStartedCount() {
@@ -126,6 +143,33 @@ final class ColdChecks {
 
     long getDelayNanos(long nowNanos) {
         return oldest == null ? 0 : nowNanos - oldest.startNanos;
+    }
+
+    private Stream<ColdCheck> streamSlowChecks() {
+        Stream.Builder<ColdCheck> slowChecks = Stream.builder();
+        for (ColdCheck check = oldest; check != null; check = check.newer) {
+            if (check.isSlow) {
+                slowChecks.add(check);
+            }
+        }
+        return slowChecks.build();
+    }
+
+    private void deliverLookup(ColdCheck check, IdLookup lookup) {
+        long position = check.hasSkippedBuffers && check.original == null ? findInBuffers.applyAsLong(check.key) : 0;
+        if (position != 0) {
+            check.hasSkippedBuffers = false;
+            check.hasFailed = false;
+            check.setOriginalPosition(position);
+            runner.add(check);
+            return;
+        }
+        unfinishedCount--;
+        if (check.hasFailed) {
+            lookup.onUnavailable(!check.isSlow);
+        } else {
+            lookup.onResult(check.original, check.isSlow);
+        }
     }
 
     /** The original may have been decided since its record was read. Returns false if check must read it again. */
@@ -143,11 +187,11 @@ final class ColdChecks {
         return true;
     }
 
-    private void deliverResult(ColdCheck check, IdCheckListener listener) {
+    private void deliverResult(ColdCheck check, IdRecords.@Nullable Original original, IdCheckListener listener) {
+        check.isDelivered = true;
         unlink(check);
         unfinishedCount--;
-        leaderCounts[getCountIndex(check.key.hash())] -= leaders.remove(check.key, check) ? 1 : 0;
-        IdRecords.Original original = check.original;
+        leaders.removeCheck(check);
         if (original == null) {
             claimId.accept(check.key, check.position);
             listener.onFresh(check.position);
@@ -189,9 +233,5 @@ final class ColdChecks {
         // A finished check in the old generation would keep all later ones alive.
         check.older = null;
         check.newer = null;
-    }
-
-    private int getCountIndex(long hash) {
-        return (int) hash & (leaderCounts.length - 1);
     }
 }

@@ -3,6 +3,8 @@ package com.hexmoor.server.storage.ids;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,13 +22,20 @@ final class ColdSearch {
     private final SealedFiles sealedFiles;
     private final SummaryCache summaries;
     private final @Nullable IdArchive archive;
+
+    /** The most pages that one request to the archive reads. */
+    private final int maxRangePageCount;
+
     private final IdEntries entries = new IdEntries();
     private boolean prefetches;
-    /** Old ids are retried in groups, so this run is searched first. */
-    private @Nullable IdRun lastMatchedRun;
-
     /** Without archive, a check that needs it ends in {@link ColdCheck.State#ARCHIVE_SEARCH}. */
-    ColdSearch(IdDirectory directory, SealedFiles sealedFiles, SummaryCache summaries, @Nullable IdArchive archive) {
+    ColdSearch(
+            IdDirectory directory,
+            SealedFiles sealedFiles,
+            SummaryCache summaries,
+            @Nullable IdArchive archive,
+            int maxRangePageCount) {
+        this.maxRangePageCount = maxRangePageCount;
         this.directory = directory;
         this.sealedFiles = sealedFiles;
         this.summaries = summaries;
@@ -40,6 +49,7 @@ final class ColdSearch {
         prefetches = isDiskSlow;
         for (ColdCheck check : checks) {
             check.clearCandidates();
+            check.viewPosition = view.sealedPosition;
             check.state = ColdCheck.State.SEARCH;
         }
         searchRuns(view.filteredRuns, select(checks, check -> check.mayBeFiltered));
@@ -73,20 +83,29 @@ final class ColdSearch {
         return selected;
     }
 
+    /** Starts with the runs that had the most recent matches. */
     private void searchRuns(List<IdRun> runs, List<ColdCheck> checks) {
-        int firstIndex = lastMatchedRun == null || checks.isEmpty() ? 0 : Math.max(0, runs.indexOf(lastMatchedRun));
-        for (int index = 0; index < runs.size() && !checks.isEmpty(); index++) {
-            IdRun run = runs.get((firstIndex + index) % runs.size());
+        if (checks.isEmpty()) {
+            return;
+        }
+        // Other threads change the scores, so the sort uses a copy.
+        long[] order = new long[runs.size()];
+        Arrays.setAll(order, index -> (long) -runs.get(index).file().matchScore << Integer.SIZE | index);
+        Arrays.sort(order);
+        for (long scoreAndIndex : order) {
+            IdRun run = runs.get((int) scoreAndIndex);
+            int initialCount = checks.size();
             searchFile(run.file(), run.layout(), checks);
-            if (checks.removeIf(ColdSearch::isSatisfied)) {
-                lastMatchedRun = run;
-            }
+            checks.removeIf(ColdSearch::isSatisfied);
+            run.file().matchScore = run.file().matchScore * 7 / 8 + 64 * (initialCount - checks.size());
         }
     }
 
     private void searchSummary(IdSummary summary, List<ColdCheck> checks) {
         for (IdSummary.Child child : summary.children().reversed()) {
-            List<ColdCheck> covered = select(checks, check -> check.isIn(child.intervals()));
+            long lastPosition = child.name().getLastPosition();
+            List<ColdCheck> covered =
+                    select(checks, check -> check.skippedPosition < lastPosition && check.isIn(child.intervals()));
             if (covered.isEmpty()) {
                 continue;
             }
@@ -123,7 +142,7 @@ final class ColdSearch {
             return false;
         }
         try {
-            searchPages(archive.openObject(name), name.text(), layout, checks);
+            searchObject(archive.openObject(name), name.text(), layout, checks);
             return true;
         } catch (ArchiveException | CorruptDataException exception) {
             archive.reportFailure(exception);
@@ -182,11 +201,37 @@ final class ColdSearch {
     private void searchFile(IdFile file, IdLayout layout, List<ColdCheck> checks) {
         if (prefetches && checks.size() > 1) {
             for (ColdCheck check : checks) {
-                long page = (check.key.hash() >>> IdSource.KEY_SHIFT) / layout.pageKeySpan;
-                file.handle.prefetch(page * IdLayout.PAGE_BYTES, 2 * IdLayout.PAGE_BYTES);
+                file.handle.prefetch(getPage(layout, check) * IdLayout.PAGE_BYTES, 2 * IdLayout.PAGE_BYTES);
             }
         }
-        searchPages(file, file.name, layout, checks);
+        searchPages(prefetches ? file : file::readCached, file.name, layout, checks);
+    }
+
+    /** A request costs more than a megabyte of its data, so the checks of nearby pages share one. */
+    private void searchObject(IdLayout.PageReader object, String name, IdLayout layout, List<ColdCheck> checks) {
+        checks.sort(Comparator.comparingLong(check -> getPage(layout, check)));
+        for (int start = 0, end = 0; start < checks.size(); start = end) {
+            long firstPage = getPage(layout, checks.get(start));
+            while (end < checks.size() && getPage(layout, checks.get(end)) + 2 <= firstPage + maxRangePageCount) {
+                end++;
+            }
+            long endPage = Math.min(layout.pageCount, getPage(layout, checks.get(end - 1)) + 2);
+            long rangeOffset = firstPage * IdLayout.PAGE_BYTES;
+            var range = new byte[(int) Math.max(0, endPage - firstPage) * IdLayout.PAGE_BYTES];
+            object.read(rangeOffset, range, range.length);
+            IdLayout.PageReader reader = (offset, target, length) -> {
+                if (offset + length <= rangeOffset + range.length) {
+                    System.arraycopy(range, (int) (offset - rangeOffset), target, 0, length);
+                } else {
+                    object.read(offset, target, length);
+                }
+            };
+            searchPages(reader, name, layout, checks.subList(start, end));
+        }
+    }
+
+    private static long getPage(IdLayout layout, ColdCheck check) {
+        return (check.key.hash() >>> IdSource.KEY_SHIFT) / layout.pageKeySpan;
     }
 
     private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {

@@ -44,6 +44,15 @@ final class IdArchive {
         return (offset, target, length) -> archive.read(getKey(name), offset, target, 0, length);
     }
 
+    boolean isReachable() {
+        try {
+            archive.getSize(keyPrefix + "probe");
+            return true;
+        } catch (ArchiveException exception) {
+            return false;
+        }
+    }
+
     byte[] readAll(SealedName name) {
         return archive.readAll(getKey(name));
     }

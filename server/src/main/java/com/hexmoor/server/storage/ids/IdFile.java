@@ -9,6 +9,9 @@ final class IdFile implements IdLayout.PageReader {
     final String name;
     final DiskFile handle;
 
+    /** Rises with the recent searches that found their key here. Threads may lose each other's updates. */
+    int matchScore;
+
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     IdFile(String name, DiskFile handle) {
@@ -19,6 +22,13 @@ final class IdFile implements IdLayout.PageReader {
     @Override
     public void read(long offset, byte[] target, int length) {
         ChecksummedBlock.readFully(handle, name, offset, target, length);
+    }
+
+    /** Like {@link #read}, for pages that are probably in the page cache. The file must be complete. */
+    void readCached(long offset, byte[] target, int length) {
+        if (!handle.tryReadMapped(offset, target, length)) {
+            read(offset, target, length);
+        }
     }
 
     byte[] readAll() {

@@ -7,8 +7,10 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.ArchivedIdFiles;
 import com.hexmoor.server.storage.SnapshotFile;
-import com.hexmoor.server.wire.StalledIds;
+import com.hexmoor.server.wire.IdStatus;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -33,6 +35,10 @@ public final class IdIndex {
     private static final long MAY_BE_UNFILTERED = -2;
 
     private static final int MANIFEST_VERSION = 2;
+
+    // The archive counts as stalled if this many operations wait for it, or one has waited this long.
+    private static final int STALLED_CHECK_COUNT = 256;
+    private static final long STALLED_CHECK_NANOS = 1_000_000_000;
     /** Fewer hot ids take too little memory to be worth a pause, however small the buffers and partitions. */
     static final int MIN_BACKLOG_ENTRY_COUNT = 4096;
 
@@ -56,6 +62,18 @@ public final class IdIndex {
             long damagedCount,
             long writtenBytes) {}
 
+    private record PositionLookup(LongConsumer onPosition) implements IdLookup {
+        @Override
+        public void onResult(IdRecords.@Nullable Original original, boolean isArchived) {
+            onPosition.accept(original == null ? NOT_FOUND : original.position());
+        }
+
+        @Override
+        public void onUnavailable(boolean isBusy) {
+            onPosition.accept(UNAVAILABLE);
+        }
+    }
+
     private final NodeRuntime runtime;
     private final IdRecords records;
     private final IdLimits limits;
@@ -69,7 +87,8 @@ public final class IdIndex {
     private final IdBuffers buffers;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
-    private final StalledIdFinder stalledIds;
+    private final @Nullable IdArchiveProbe probe;
+    private final ArchivedIntervals archivedIntervals;
     private final @Nullable IdArchiveScrubber scrubber;
     private IdView view;
     private boolean isRebuildingFilter;
@@ -111,8 +130,13 @@ public final class IdIndex {
         partitions = new IdPartitions(directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         runner = new ColdCheckRunner(runtime, records, directory, sealedFiles, archive, limits);
-        checks = new ColdChecks(runner, records, this::claimFresh);
-        stalledIds = new StalledIdFinder(checks, limits.runningCheckCount() / 8);
+        checks = new ColdChecks(
+                runner,
+                records,
+                this::claimFresh,
+                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
+        archivedIntervals = new ArchivedIntervals(directory.queue, limits.partitionPositions());
+        probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
             if (manifest != null) {
                 decodeManifest(new ByteReader(manifest));
@@ -170,8 +194,44 @@ public final class IdIndex {
         if (result >= 0) {
             onResult.accept(result == FRESH ? NOT_FOUND : result);
         } else {
-            addCheck(new ColdCheck(key, 0, new byte[0], onResult), result);
+            addCheck(new ColdCheck(key, 0, new byte[0], new PositionLookup(onResult)), result);
         }
+    }
+
+    /**
+     * Finds the first use of key and compares it with payload. It may miss a recent one, because it scans the buffers only
+     * after the files.
+     */
+    public void findOriginal(IdKey key, byte[] payload, IdLookup lookup) {
+        long result = filter.mayContain(key.hash())
+                ? MAY_BE_FILTERED
+                : findInMemory(key.hash(), key.space(), key.high(), key.low(), false);
+        if (result == FRESH) {
+            lookup.onResult(null, false);
+        } else {
+            var check = new ColdCheck(key, 0, payload, lookup);
+            check.hasSkippedBuffers = result == MAY_BE_FILTERED;
+            addCheck(check, result);
+        }
+    }
+
+    /** Returns whether an operation waits for the archive or for a retry. */
+    public boolean hasSlowChecks() {
+        return checks.hasChecks() && runner.getSlowCount() > 0;
+    }
+
+    /** Returns the first maxCount positions of such operations after afterPosition. */
+    public long[] listSlowChecks(long afterPosition, int maxCount) {
+        return checks.streamSlowPositions()
+                .filter(position -> position > afterPosition)
+                .limit(maxCount)
+                .toArray();
+    }
+
+    /** Reports such operations by results from another replica, in which an empty original means a fresh id. */
+    public void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
+        checks.startAdded(runtime.getNanoTime());
+        checks.completeChecks(originalsByPosition, listener);
     }
 
     /** Reports each finished cold check once, also those that a restored manifest held, and returns their number. */
@@ -270,10 +330,24 @@ public final class IdIndex {
         return checks.hasChecks() ? runner.getLocalDelayNanos(runtime.getNanoTime()) : 0;
     }
 
-    /** Returns the ids that gateways must refuse, so that about maxWaitingCount checks at most wait for the archive. */
-    public List<StalledIds> findStalledIds(int maxWaitingCount) {
-        return stalledIds.findRanges(
-                runner.getSlowCount(), maxWaitingCount, view.sealedIntervals, runtime.getNanoTime());
+    /** Also probes the archive, if it alone has the records of some unordered ids. */
+    public IdStatus pollStatus() {
+        if (probe == null) {
+            return IdStatus.NONE;
+        }
+        long nowNanos = runtime.getNanoTime();
+        boolean isStalled = hasSlowChecks()
+                && (runner.getSlowCount() >= STALLED_CHECK_COUNT
+                        || checks.getDelayNanos(nowNanos) > STALLED_CHECK_NANOS);
+        boolean needsProbe =
+                records.getLocalPosition() > 0 && partitions.getLocalIntervals().getCount() > 0;
+        return new IdStatus(
+                pollArchivedIntervals().getIdCount(), (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
+    }
+
+    /** Returns intervals that cover the sealed ordered ids whose checks may need the archive. */
+    public IdIntervals pollArchivedIntervals() {
+        return archivedIntervals.pollIntervals(view, records.getLocalPosition());
     }
 
     public Statistics getStatistics() {
@@ -294,6 +368,9 @@ public final class IdIndex {
     public void close() {
         if (scrubber != null) {
             scrubber.close();
+        }
+        if (probe != null) {
+            probe.close();
         }
         runner.close();
         sealedFiles.close();

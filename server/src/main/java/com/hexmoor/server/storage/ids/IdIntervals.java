@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.TreeSet;
 
 /** An immutable, bounded set of disjoint intervals that covers a set of ids. An id outside it is certainly not among them. */
-final class IdIntervals {
-    static final IdIntervals EMPTY = new IdIntervals(List.of());
+public final class IdIntervals {
+    public static final IdIntervals EMPTY = new IdIntervals(List.of());
 
     /** An interval's size in the heap. */
     static final int INTERVAL_BYTES = 48;
@@ -24,10 +24,12 @@ final class IdIntervals {
     private final long[] fields;
 
     private final long lastDomain;
+    private final long idCount;
 
     private IdIntervals(List<IdInterval> sorted) {
         fields = new long[INTERVAL_LONGS * sorted.size()];
         lastDomain = sorted.isEmpty() ? Long.MIN_VALUE : sorted.getLast().domain();
+        idCount = sorted.stream().mapToLong(IdInterval::idCount).sum();
         int offset = 0;
         for (IdInterval interval : sorted) {
             fields[offset++] = interval.domain();
@@ -64,7 +66,7 @@ final class IdIntervals {
         return new IdIntervals(result);
     }
 
-    static IdIntervals decode(ByteReader in) {
+    public static IdIntervals decode(ByteReader in) {
         List<IdInterval> intervals = new ArrayList<>();
         long high = 0;
         long low = 0;
@@ -79,7 +81,7 @@ final class IdIntervals {
         return new IdIntervals(intervals);
     }
 
-    void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         out.writeVarint(getCount());
         long high = 0;
         long low = 0;
@@ -114,11 +116,15 @@ final class IdIntervals {
         return intervals;
     }
 
+    public long getIdCount() {
+        return idCount;
+    }
+
     int getCount() {
         return fields.length / INTERVAL_LONGS;
     }
 
-    boolean contains(long domain, long high, long low) {
+    public boolean contains(long domain, long high, long low) {
         if (domain > lastDomain) {
             return false;
         }

@@ -30,7 +30,7 @@ final class IdPartitions {
     /** The last partition in which each domain is taken to be random. Only tasks use it. */
     private final Map<Long, Long> randomDomains = new TreeMap<>();
 
-    private long partitionPositions;
+    private final long partitionPositions;
     private long sealedPosition;
     private IdCatalog catalog = IdCatalog.EMPTY;
     /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
@@ -49,7 +49,13 @@ final class IdPartitions {
     }
 
     void decode(ByteReader in) {
-        partitionPositions = in.readVarint();
+        long storedPositions = in.readVarint();
+        // A replica that is rebuilt with another length would seal partitions that no sibling confirms.
+        if (storedPositions != partitionPositions) {
+            throw new IllegalArgumentException(
+                    "id_partition_positions=%d cannot change: the id index was created with %d"
+                            .formatted(partitionPositions, storedPositions));
+        }
         sealedPosition = in.readVarint();
         catalog = IdCatalog.decode(in, directory);
         localIntervals = IdIntervals.decode(in);

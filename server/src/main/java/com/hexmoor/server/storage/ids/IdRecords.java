@@ -13,6 +13,11 @@ public interface IdRecords {
         /** Returns the operation at position, compared with payload, or null if it claims another key. */
         @Nullable
         Original matchRecord(long position, IdKey key, byte[] payload);
+
+        /** Returns whether the record at position is in a local file, and so can be matched even after maxPosition. */
+        default boolean isOnDisk(long position) {
+            return false;
+        }
     }
 
     /** Returns the position after which all records are on local disk. */

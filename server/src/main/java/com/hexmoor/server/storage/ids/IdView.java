@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The index's files at one moment. They stay open for background searches until the last reference is released. */
 final class IdView {
     final long version;
+    final long sealedPosition;
     final List<IdRun> filteredRuns;
     final List<IdRun> coldRuns;
     final IdIntervals coldIntervals;
@@ -18,6 +19,7 @@ final class IdView {
 
     IdView(IdTiers tiers, IdPartitions partitions) {
         version = tiers.getVersion();
+        sealedPosition = partitions.getSealedPosition();
         filteredRuns = tiers.getFilteredRuns();
         coldRuns = tiers.getColdRuns();
         coldIntervals = coldRuns.isEmpty() ? IdIntervals.EMPTY : partitions.getLocalIntervals();

@@ -213,7 +213,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     @Override
     public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
         // A request to an archive that does not answer blocks.
-        if (areRecordsAvailable) {
+        if (areRecordsAvailable || maxPosition == 0) {
             queue.execute(() -> task.accept(getMatcher()), onDone);
         }
     }

@@ -67,20 +67,43 @@ class SealedIdsTest {
     }
 
     @Test
-    void stalledRetriesOfRandomIdsAreRefusedLastAndSeparately() {
+    void anOutageIsReportedBeforeAnUnorderedIdNeedsTheArchive() {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.MIXED, 10_000);
+        assertThat(pollStalled(fixture)).isFalse();
         fixture.getArchive().setFailureProbability(1);
+        assertThat(pollStalled(fixture)).isTrue();
+        fixture.getArchive().setFailureProbability(0);
+        assertThat(pollStalled(fixture)).isFalse();
+
         fixture.areRecordsAvailable = false;
-        List.copyOf(fixture.log.subList(0, 600)).forEach(fixture::submit);
-        Map<Integer, Integer> domainCountsByLimit = new TreeMap<>(Map.of(500, 3, 10_000, 2));
-        domainCountsByLimit.forEach((maxWaitingCount, domainCount) -> {
-            fixture.harness.runFor(5 * Scheduler.SECOND);
-            IdKey fresh = IdPattern.UUID7.createKey(20_000, fixture.random);
-            long domain = IdKey.getDomain(fresh.space(), fresh.high(), fresh.low());
-            assertThat(fixture.index.findStalledIds(maxWaitingCount))
-                    .hasSize(domainCount)
-                    .noneMatch(range -> range.contains(domain, fresh.high(), fresh.low()));
-        });
+        fixture.submit(fixture.log.getFirst());
+        assertThat(pollStalled(fixture)).isTrue();
+    }
+
+    @Test
+    void checksOfOnePartitionShareTheirRequestsToTheArchive() {
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.COUNTER, 5000);
+        long initialCallCount = fixture.getArchive().getCallCount();
+        List.copyOf(fixture.log.subList(0, 1000)).forEach(fixture::submit);
+        fixture.awaitChecks();
+
+        assertThat(fixture.getArchive().getCallCount() - initialCallCount).isLessThan(100);
+    }
+
+    @Test
+    void anOperationNeedsNoArchiveAfterItsLookup() {
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.OUTLIERS, 10_000);
+        IdKey late = IdPattern.createKey(5, 0, 400);
+        assertThat(fixture.lookUp(late)).isEqualTo(IdIndex.NOT_FOUND);
+        fixture.getArchive().setFailureProbability(1);
+        fixture.submit(late);
+        fixture.awaitChecks();
+
+        // The cached absence must not hide the claim once that is archived too.
+        fixture.getArchive().setFailureProbability(0);
+        fixture.submitSteadily(IdPattern.OUTLIERS, 3000);
+        fixture.runArchiveRounds(true);
+        assertThat(fixture.lookUp(late)).isEqualTo(10_001);
     }
 
     @Test
@@ -214,6 +237,24 @@ class SealedIdsTest {
                 .forEach(name -> disk.delete(DIRECTORY + "/" + name));
         fixture.openIndex(fixture.confirmed);
         fixture.checkLookups(7);
+    }
+
+    @Test
+    void aChangedPartitionLengthIsRefused() {
+        IdIndexFixture original = createFixture();
+        original.completeCheckpoint();
+        var changed = new IdIndexFixture(1, 32 << 10, Map.of("id_partition_positions", "500"));
+
+        assertThatThrownBy(() -> changed.openIndex(original.confirmed))
+                .hasMessageContaining("id_partition_positions=500 cannot change");
+    }
+
+    private static boolean pollStalled(IdIndexFixture fixture) {
+        for (int second = 0; second < 4; second++) {
+            fixture.index.pollStatus();
+            fixture.harness.runFor(Scheduler.SECOND);
+        }
+        return fixture.index.pollStatus().isArchiveStalled();
     }
 
     private static IdIndexFixture createFixture() {

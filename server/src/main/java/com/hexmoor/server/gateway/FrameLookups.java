@@ -1,0 +1,44 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.gateway.retry.RetryLookup;
+import org.jspecify.annotations.Nullable;
+
+/** The lookups of a queued frame's items, by item index. A scanned item without one needs none. */
+final class FrameLookups {
+    final ByteReader unscannedItems;
+    int scannedCount;
+
+    /** The items before this index are known to delay one that could be admitted. */
+    int admissibleIndex = -1;
+
+    private final @Nullable RetryLookup[] lookups;
+
+    /** The scan starts at the frame's next item. */
+    FrameLookups(QueuedFrame frame) {
+        unscannedItems =
+                new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());
+        scannedCount = frame.nextItemIndex;
+        lookups = new RetryLookup[frame.itemCount];
+    }
+
+    void addLookup(@Nullable RetryLookup lookup) {
+        lookups[scannedCount++] = lookup;
+    }
+
+    @Nullable
+    RetryLookup getLookup(int itemIndex) {
+        return itemIndex < scannedCount ? lookups[itemIndex] : null;
+    }
+
+    /** Returns the first scanned item from fromIndex on that waits for no lookup and is to be admitted, or -1. */
+    int findAdmissible(int fromIndex) {
+        for (int index = fromIndex; index < scannedCount; index++) {
+            RetryLookup lookup = lookups[index];
+            if (lookup == null || lookup.getState() == RetryLookup.State.ADMIT) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,208 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.server.auth.Token;
+import com.hexmoor.server.gateway.retry.RetryLookup;
+import com.hexmoor.server.gateway.retry.RetryLookup.State;
+import com.hexmoor.server.gateway.retry.RetryLookups;
+import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up the operations that may be old retries before they are admitted. An operation keeps its turn in its connection
+ * meanwhile, unless it waits for the archive and delays others.
+ */
+final class RetryFilter {
+    /** An operation that others have passed can no longer be sequenced as a conflict, so it first waits this long. */
+    private static final long RECORD_WAIT_NANOS = 20_000_000;
+
+    private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
+
+    private record OvertakenItem(
+            ClientConnection connection, long operationNumber, RetryLookup lookup, long deadlineNanos) {}
+
+    enum Verdict {
+        ADMIT,
+        WAIT,
+        /** The operation has its result, or gets it when its lookup finishes. */
+        ANSWERED
+    }
+
+    interface ItemDecoder {
+        /** Returns null unless the item is a valid operation that token may submit. */
+        @Nullable
+        Operation decodeItem(ByteReader item, Token token);
+    }
+
+    private final RetryLookups lookups;
+    private final GatewaySettings settings;
+    private final AdmissionControl admission;
+    private final ClientOutput output;
+    private final TokenLease lease;
+    private final RefusalCause backlogged;
+    private final List<OvertakenItem> overtakenItems = new ArrayList<>();
+    private long nextSweepNanos;
+
+    RetryFilter(
+            NodeRuntime runtime,
+            GatewaySettings settings,
+            RetryLookups lookups,
+            AdmissionControl admission,
+            ClientOutput output,
+            TokenLease lease) {
+        this.lookups = lookups;
+        this.settings = settings;
+        this.admission = admission;
+        this.output = output;
+        this.lease = lease;
+        backlogged = new RefusalCause(
+                runtime,
+                "id_lookups",
+                ErrorCode.OVERLOADED,
+                "the principal sends more old ids than the replicas can look up",
+                RefusalCause.ALL_LEDGERS);
+    }
+
+    /** Decides about operation, the next item of frame. {@link #startLookups} must follow the verdict WAIT. */
+    Verdict checkItem(
+            ClientConnection connection, QueuedFrame frame, Operation operation, boolean mayWait, long nowNanos) {
+        if (frame.lookups != null && frame.nextItemIndex < frame.lookups.scannedCount) {
+            RetryLookup lookup = frame.lookups.getLookup(frame.nextItemIndex);
+            return lookup == null
+                    ? Verdict.ADMIT
+                    : applyLookup(connection, frame, operation, lookup, mayWait, nowNanos);
+        }
+        if (!needsLookup(connection, operation)) {
+            return Verdict.ADMIT;
+        }
+        return mayWait ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
+    }
+
+    long doWork(long nowNanos) {
+        if (!overtakenItems.isEmpty() && nowNanos >= nextSweepNanos) {
+            nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+            overtakenItems.removeIf(item -> tryAnswerOvertaken(item, nowNanos));
+        }
+        return overtakenItems.isEmpty() ? Long.MAX_VALUE : nextSweepNanos;
+    }
+
+    private boolean needsLookup(ClientConnection connection, Operation operation) {
+        return connection.retryScore.isResending()
+                || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
+    }
+
+    private Verdict applyLookup(
+            ClientConnection connection,
+            QueuedFrame frame,
+            Operation operation,
+            RetryLookup lookup,
+            boolean mayWait,
+            long nowNanos) {
+        long number = frame.firstOperationNumber + frame.nextItemIndex;
+        return switch (lookup.getState()) {
+            case ADMIT -> Verdict.ADMIT;
+            // The log records a retry unless that is expensive.
+            case DUPLICATE ->
+                (lookup.isArchived() || connection.retryScore.isResending())
+                                && tryAnswerDuplicate(connection, number, lookup)
+                        ? Verdict.ANSWERED
+                        : Verdict.ADMIT;
+            case SEARCHING -> mayWait ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
+            case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
+            case ARCHIVED_ID ->
+                mayWait && !(lookups.isOverdue(lookup, nowNanos) && delaysAdmission(connection, frame))
+                        ? Verdict.WAIT
+                        : refuseUnchecked(connection, frame, operation, lookup);
+            case ARCHIVED_RECORD -> {
+                if (mayWait
+                        && !(nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS && delaysAdmission(connection, frame))) {
+                    yield Verdict.WAIT;
+                }
+                admission.changeOperationsInFlight(connection, 1);
+                long timeoutNanos =
+                        Math.min(frame.timeoutMillis, FrameLimits.MAX_TIMEOUT_MILLIS) * GatewaySettings.NANOS_PER_MILLI;
+                overtakenItems.add(
+                        new OvertakenItem(connection, number, lookup, frame.arrivalNanos + timeoutNanos / 2));
+                yield Verdict.ANSWERED;
+            }
+        };
+    }
+
+    private boolean tryAnswerOvertaken(OvertakenItem item, long nowNanos) {
+        if (!item.lookup.isFinished() && nowNanos < item.deadlineNanos) {
+            return false;
+        }
+        admission.changeOperationsInFlight(item.connection, -1);
+        if (!tryAnswerDuplicate(item.connection, item.operationNumber, item.lookup)) {
+            output.addRefusal(item.connection, item.operationNumber, admission.getIdRefusal(item.lookup.getLedger()));
+        }
+        output.flushLargeResults(item.connection);
+        return true;
+    }
+
+    /** Without a lease, only the sequencer can tell whether the token is still valid. */
+    private boolean tryAnswerDuplicate(ClientConnection connection, long operationNumber, RetryLookup lookup) {
+        if (lookup.getState() != State.DUPLICATE || !lease.isValid()) {
+            return false;
+        }
+        connection.retryScore.addOldRetry();
+        output.addOutcome(
+                connection, operationNumber, lookup.getOutcome(), lookup.getPosition(), lookup.getTimeMillis());
+        return true;
+    }
+
+    /** An operation whose id is in use has no effect, so no later one depends on it. */
+    private Verdict refuseUnchecked(
+            ClientConnection connection, QueuedFrame frame, Operation operation, RetryLookup lookup) {
+        RefusalCause cause = lookup.isIdInUse()
+                ? admission.getIdRefusal(lookup.getLedger())
+                : admission.fenceUncheckedId(connection.fences, lookup.getLedger(), operation);
+        return refuseItem(connection, frame, cause);
+    }
+
+    private Verdict refuseItem(ClientConnection connection, QueuedFrame frame, RefusalCause cause) {
+        output.addRefusal(connection, frame.firstOperationNumber + frame.nextItemIndex, cause);
+        return Verdict.ANSWERED;
+    }
+
+    /** Returns whether an operation that could be admitted is queued behind the next item of firstFrame. */
+    private static boolean delaysAdmission(ClientConnection connection, QueuedFrame firstFrame) {
+        FrameLookups first = firstFrame.getOrCreateLookups();
+        for (QueuedFrame frame : connection.queuedFrames) {
+            if (first.admissibleIndex > firstFrame.nextItemIndex || frame.lookups == null) {
+                break;
+            }
+            int index = frame.lookups.findAdmissible(frame.nextItemIndex);
+            first.admissibleIndex = index < 0 || frame.equals(firstFrame) ? index : Integer.MAX_VALUE;
+        }
+        return first.admissibleIndex > firstFrame.nextItemIndex;
+    }
+
+    /** Starts the lookups of the whole queue, except in later frames that have waited so long that they will be refused. */
+    void startLookups(ClientConnection connection, ItemDecoder decoder) {
+        Token token = connection.getToken();
+        PrincipalUsage usage = connection.getUsage();
+        for (QueuedFrame frame : connection.queuedFrames) {
+            if (!lookups.hasCapacity(usage.retries)) {
+                return;
+            }
+            if (admission.getServiceNanos() - frame.arrivalServiceNanos > settings.overloadGraceNanos()
+                    && !frame.equals(connection.queuedFrames.getFirst())) {
+                continue;
+            }
+            FrameLookups scan = frame.getOrCreateLookups();
+            while (scan.scannedCount < frame.itemCount && lookups.hasCapacity(usage.retries)) {
+                Operation operation = decoder.decodeItem(scan.unscannedItems.readSection(), token);
+                scan.addLookup(
+                        operation != null && needsLookup(connection, operation)
+                                ? lookups.startLookup(token.principalNumber(), operation, usage.retries)
+                                : null);
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package com.hexmoor.server.storage.ids;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the progress of one lookup on the node thread. {@link #onResult} or {@link #onUnavailable} ends it. */
+public interface IdLookup {
+    /** The lookup needs the archive. If hasCandidate, the id is almost certainly in use, and only its record is missing. */
+    default void onArchiveNeeded(boolean hasCandidate) {}
+
+    /** original is null if the id is unused. isArchived is also set for a cached result. */
+    void onResult(IdRecords.@Nullable Original original, boolean isArchived);
+
+    /** isBusy means that only the limit on local lookups has prevented it. */
+    void onUnavailable(boolean isBusy);
+}

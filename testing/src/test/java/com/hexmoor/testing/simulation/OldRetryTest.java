@@ -1,0 +1,181 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retries of transfers whose ids and records are archived. All transfers use the same two accounts, and even numbers. */
+class OldRetryTest {
+    private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "checkpoint_interval_millis", "500",
+            "history_segment_bytes", "4096",
+            "history_local_bytes", "1",
+            "id_partition_positions", "512"));
+    private final Scheduler scheduler = cluster.context.getScheduler();
+    private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
+    private final FinalAudit audit = new FinalAudit(cluster.context, cluster.workload.getAdmin());
+    private boolean isOrdered = true;
+    private long lastNumber;
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void retriesDuringAnOutageDelayNoReadAndNoFreshTransfer(boolean hasOrderedIds, boolean doCallsHang) {
+        fillArchive(hasOrderedIds);
+        archive.setFailureProbability(1);
+        archive.setCallNanos(doCallsHang ? 10 * SECOND : 0);
+        scheduler.runFor(5 * SECOND);
+        var retrier = new SimulatedClient(cluster.context, "admin", ClusterGenerator.ADMIN_TOKEN, 3000);
+        List<Call> retries = cluster.workload.submitOperations(retrier, createTransfers(50, 350));
+
+        for (int round = 0; round < 8; round++) {
+            scheduler.runFor(SECOND);
+            requireResults(submitFresh(20), 100 * MILLISECOND);
+            requireCurrentReads();
+        }
+        assertThat(retries).noneMatch(Call::isFinished);
+
+        archive.setFailureProbability(0);
+        archive.setCallNanos(0);
+        cluster.requireFinished(60 * SECOND);
+        audit.auditCluster();
+    }
+
+    @Test
+    void aSlowRecordDelaysNoLaterTransferOfItsConnection() {
+        fillArchive(false);
+        archive.setCallNanos(3 * SECOND);
+        scheduler.runFor(5 * SECOND);
+
+        List<Call> calls = submitOperations(List.of(createTransfer(100, 1), createTransfer(1_000_000, 1)));
+
+        requireResults(calls.subList(1, 2), 100 * MILLISECOND);
+        requireResults(calls, 60 * SECOND);
+        assertThat(calls.getFirst().getLastResult().duplicate()).isTrue();
+    }
+
+    /** The sequencers are paused so that the outage starts between the lookups and the execution. */
+    @Test
+    void siblingsTakeTheResultsOfTheReplicaThatAnsweredTheLookups() {
+        fillArchive(true);
+        List<SimulatedMachine> sequencers = Stream.of(0, 1, 2)
+                .map(zone -> cluster.getMachine("sequencer-" + zone))
+                .toList();
+        sequencers.forEach(SimulatedMachine::pause);
+        List<Call> calls =
+                submitOperations(List.of(createTransfer(99, 1), createTransfer(101, 1), createTransfer(200, 2)));
+        scheduler.runFor(60 * MILLISECOND);
+        archive.setFailureProbability(1);
+        sequencers.forEach(SimulatedMachine::resume);
+
+        requireResults(calls, 2 * SECOND);
+        assertThat(calls.stream().map(call -> call.getLastResult().code()))
+                .containsExactly(ResultCode.COMMITTED, ResultCode.COMMITTED, ResultCode.ID_CONFLICT);
+        scheduler.runFor(SECOND);
+        SimulatedMachine restarted = cluster.getMachine("ledger-usd-1");
+        restarted.losePower();
+        restarted.start(NodeFactory::createNode);
+        audit.waitForAgreement();
+
+        archive.setFailureProbability(0);
+        audit.auditCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyOldRetriesStayOutOfTheLog(boolean hasOrderedIds) {
+        fillArchive(hasOrderedIds);
+        requireResults(submitFresh(5), SECOND);
+        requireResults(submitOperations(List.of(createTransfer(lastNumber, 1))), SECOND);
+        assertThat(countLoggedDuplicates()).isOne();
+
+        for (int start = 1; start < 1000; start += 100) {
+            requireResults(submitOperations(createTransfers(start, start + 100)), SECOND);
+        }
+        assertThat(countLoggedDuplicates()).isEqualTo(hasOrderedIds ? 1 : 301);
+    }
+
+    private long countLoggedDuplicates() {
+        return audit.auditCluster().stream()
+                .filter(entry -> entry.result().duplicate())
+                .count();
+    }
+
+    private void fillArchive(boolean hasOrderedIds) {
+        isOrdered = hasOrderedIds;
+        for (int round = 0; round < 20; round++) {
+            requireResults(submitFresh(100), SECOND);
+            scheduler.runFor(SECOND / 4);
+        }
+        scheduler.runFor(12 * SECOND);
+        assertThat(cluster.getMachine("ledger-usd-0").getDisk().listPaths())
+                .noneMatch(path -> path.contains("0200-") || path.endsWith("0005.segment"));
+    }
+
+    private void requireCurrentReads() {
+        long startNanos = scheduler.getNowNanos();
+        long position = cluster.context.getHistory().getObservedPosition();
+        assertThat(audit.sendRequests(List.of(
+                        new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, PAYER))),
+                        new Request.ReadTotals(Request.LATEST, Request.ALL_LEDGERS, ""),
+                        new Request.ReadLog(position, 1))))
+                .noneMatch(Reply.Failure.class::isInstance);
+        assertThat(scheduler.getNowNanos() - startNanos).isLessThan(SECOND / 2);
+    }
+
+    private void requireResults(List<Call> calls, long timeoutNanos) {
+        scheduler.runUntil(() -> calls.stream().allMatch(Call::isFinished), timeoutNanos);
+        assertThat(calls).allMatch(Call::isFinished);
+    }
+
+    private List<Call> submitFresh(int count) {
+        lastNumber += 2L * count;
+        return submitOperations(createTransfers(lastNumber / 2 - count + 1, lastNumber / 2 + 1));
+    }
+
+    private List<Call> submitOperations(List<LedgerOperation> operations) {
+        return cluster.workload.submitOperations(cluster.workload.getAdmin(), operations);
+    }
+
+    private List<LedgerOperation> createTransfers(long fromIndex, long toIndex) {
+        return LongStream.range(fromIndex, toIndex)
+                .mapToObj(index -> createTransfer(2 * index, 1))
+                .toList();
+    }
+
+    /** Every third number gives a transfer on both ledgers. */
+    private LedgerOperation createTransfer(long number, long amount) {
+        TransferId id = isOrdered ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
+        Leg[] legs = Stream.of("USD", "EUR")
+                .limit(number % 3 == 0 ? 2 : 1)
+                .flatMap(ledger -> Stream.of(new Leg(ledger, PAYER, -amount), new Leg(ledger, PAYEE, amount)))
+                .toArray(Leg[]::new);
+        return Transfer.of(id, legs);
+    }
+}
