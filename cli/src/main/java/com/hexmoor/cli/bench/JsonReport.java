@@ -153,6 +153,7 @@ final class JsonReport {
         LatencyDistribution results = timeline.getInterval(index);
         target.put("acknowledged_per_second", roundValue(results.getFiniteCount() * 1000.0 / intervalMillis))
                 .put("failed", results.getInfiniteCount())
+                .put("p50_ms", roundValue(results.getPercentileMillis(500)))
                 .put("p99_ms", roundValue(results.getPercentileMillis(990)))
                 .put(
                         "longest_gap_ms",

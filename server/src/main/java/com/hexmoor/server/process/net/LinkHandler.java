@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.security.Principal;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     static final long TICK_MILLIS = 1000;
     private static final long PHASE_MILLIS = 10;
     private static final int LINKS_PER_PHASE = 10;
+    private static final int READS_PER_ACK_MODE_RESET = 32;
 
     final Transport transport;
     final Channel channel;
@@ -32,6 +34,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     private final List<ByteBuf> unsentFrames = new ArrayList<>();
     private @Nullable SocketLink link;
     private @Nullable Future<?> ticker;
+    private int readCount;
     private boolean isWritable;
     private boolean isClosed;
     private boolean hasWrittenInTick;
@@ -142,6 +145,17 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
             }
         } finally {
             input.release();
+        }
+    }
+
+    /**
+     * Linux acknowledges every message of a one-way stream with a packet of its own, or every second one with delayed
+     * acknowledgements. It leaves that mode when a link idles; see journal/sequencing-latency.md.
+     */
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        if (readCount++ % READS_PER_ACK_MODE_RESET == 0 && channel.isActive()) {
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
         }
     }
 
