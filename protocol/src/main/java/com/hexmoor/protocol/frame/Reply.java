@@ -144,6 +144,19 @@ public sealed interface Reply {
         }
     }
 
+    /** Another reply that a gateway forwards without decoding it. {@link #decode} never returns one. */
+    record Encoded(ByteReader bytes) implements Reply {
+        /** Takes the rest of in, which must stay unchanged, and decodes only a failure. */
+        public static Reply wrapUnlessFailure(ByteReader in) {
+            return in.getArray()[in.getOffset()] == Failure.KIND ? decode(in) : new Encoded(in);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.writeBytes(bytes.getArray(), bytes.getOffset(), bytes.getRemaining());
+        }
+    }
+
     /** The cluster's nodes. */
     record Nodes(List<NodeInfo> nodes) implements Reply {
         private static final int KIND = 7;

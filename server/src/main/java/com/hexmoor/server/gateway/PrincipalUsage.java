@@ -20,6 +20,10 @@ final class PrincipalUsage {
     /** The share of repeats among the recent outcomes, in fixed point. */
     int repeatScore;
 
+    // Maintained by RequestPacer.
+    final ArrayDeque<RequestPacer.Task> pacedRequests = new ArrayDeque<>(1);
+    int recentRequestBytes;
+
     // Maintained by LargeReads.
     final LinkedHashSet<LargeReads.Turn> waitingReads = new LinkedHashSet<>();
     int runningReadAccountCount;

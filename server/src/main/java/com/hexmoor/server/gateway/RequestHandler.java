@@ -26,6 +26,7 @@ final class RequestHandler {
     private final TokenAdministration tokens;
 
     private final ReadPermits permits;
+    private final RequestPacer pacer;
     private final LargeReads largeReads;
     private final RefusalCause unreadReplies;
 
@@ -49,6 +50,7 @@ final class RequestHandler {
         this.tokens = tokens;
 
         permits = new ReadPermits(runtime, settings);
+        pacer = new RequestPacer(runtime, timers, settings.maxUnplacedBytes() / 4);
         largeReads = new LargeReads(runtime, timers);
         unreadReplies = new RefusalCause(
                 runtime,
@@ -59,13 +61,25 @@ final class RequestHandler {
     }
 
     boolean isIdle() {
-        return permits.isIdle();
+        return pacer.isEmpty() && permits.isIdle();
     }
 
     /** Handles a REQUEST frame after its type byte. A malformed body fails only that request. */
     void onRequest(ClientConnection connection, ByteReader frame) {
         long requestId = frame.readVarint();
         int timeoutMillis = frame.readVarintAsInt();
+        if (frame.getRemaining() < RequestPacer.MIN_FRAME_BYTES) {
+            handleBody(connection, requestId, timeoutMillis, frame);
+        } else {
+            pacer.addTask(connection.getUsage(), new RequestPacer.Task(frame.getRemaining(), () -> {
+                if (connection.isOpen() && !connection.isRevoked) {
+                    handleBody(connection, requestId, timeoutMillis, frame);
+                }
+            }));
+        }
+    }
+
+    private void handleBody(ClientConnection connection, long requestId, int timeoutMillis, ByteReader frame) {
         Request request;
         try {
             request = Request.decode(frame);

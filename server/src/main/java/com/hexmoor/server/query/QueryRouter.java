@@ -96,7 +96,8 @@ final class QueryRouter {
             call.hedgeNanos = runtime.getNanoTime() + HEDGE_DELAY_NANOS;
             return;
         }
-        Reply reply = Reply.decode(in);
+        boolean isPage = call.query instanceof Query.Statement || call.query instanceof Query.Accounts;
+        Reply reply = isPage ? Reply.Encoded.wrapUnlessFailure(in) : Reply.decode(in);
         call.pendingLinks.remove(link);
         if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
             call.refusal = failure;

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The gateway's side of queries. The caller authorizes each request, checks its ledger index, and resolves its position;
  * the position fields of the requests are not read. Each method calls onReply exactly once, possibly before it returns.
- * {@link Reply.Records} come without principal names. Limits outside the allowed range are clamped.
+ * Statements and account pages come as {@link Reply.Encoded}, and {@link Reply.Records} without principal names.
+ * Limits outside the allowed range are clamped.
  */
 public final class QueryService {
     /** Log pages may be larger than other pages, because each costs a round trip to every ledger. */

@@ -216,6 +216,19 @@ class AdmissionControlTest {
     }
 
     @Test
+    void burstOfLargeRequestsIsDecodedOverTime() {
+        FrameClient other = fixture.connectWithNewToken("other", TokenRole.READ);
+        var invalid =
+                Operations.createBalanceRead(0, 999, LongStream.range(0, 10_000).toArray());
+        client.replies.clear();
+        IntStream.range(0, 20).forEach(_ -> client.sendRequest(100, invalid));
+
+        assertThat(other.getFailureCode(invalid)).isEqualTo(ErrorCode.UNKNOWN_LEDGER);
+        assertThat(client.replies).hasSizeLessThan(5);
+        client.waitUntil(() -> client.replies.size() == 20);
+    }
+
+    @Test
     void twoFloodsShareTheCostAndNotTheOperationCount() {
         FrameClient wide = fixture.connectWithNewToken("wide", TokenRole.TRANSFER);
         Operation tenLegs = createTransfer(1, USD, 1, 2, 1);

@@ -2,6 +2,8 @@ package com.hexmoor.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
@@ -76,7 +78,11 @@ final class QueryCluster {
                                 ModelLog.PRINCIPAL,
                                 gateway.getRunningProcess().getNanoTime() + TIMEOUT_NANOS,
                                 () -> false),
-                        replies::add));
+                        reply -> {
+                            var out = new ByteWriter();
+                            reply.encode(out);
+                            replies.add(Reply.decode(new ByteReader(out.toByteArray())));
+                        }));
         return replies;
     }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import javax.net.SocketFactory;
@@ -83,9 +84,14 @@ final class HttpScenarios {
             }
         }
         checkQuietMember("no other client", 0, sockets::connect, _ -> {});
+        // Formatting on every connection's thread at once would delay the quiet member in this process.
+        var formatPermits = new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 3));
         checkQuietMember("10,000 transfers a request", 64, sockets::connect, socket -> {
             while (!socket.isClosed()) {
-                countResponse(HttpSockets.exchange(socket, formatTransfers(noisyToken, FrameLimits.MAX_ITEMS)));
+                formatPermits.acquireUninterruptibly();
+                byte[] request = formatTransfers(noisyToken, FrameLimits.MAX_ITEMS);
+                formatPermits.release();
+                countResponse(HttpSockets.exchange(socket, request));
             }
         });
         byte[] invalidBody = ("{\"other\":[" + "{\"a\":1},".repeat((30 << 20) / 8)).getBytes(StandardCharsets.UTF_8);
