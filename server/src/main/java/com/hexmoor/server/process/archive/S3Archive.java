@@ -1,4 +1,7 @@
 package com.hexmoor.server.process.archive;
+import java.util.Map;
+import software.amazon.awssdk.core.exception.NonRetryableException;
+import software.amazon.awssdk.core.exception.RetryableException;
 
 import com.hexmoor.server.config.ArchiveUrl;
 import com.hexmoor.server.runtime.Archive;
@@ -44,8 +47,7 @@ final class S3Archive implements Archive {
 
     @Override
     public boolean create(String key, ArchiveContent content) {
-        // A store closes the connection of a PUT that it refuses unread, which fails a later call on that connection.
-        return getSize(key) == ABSENT && write(key, content, "*");
+        return write(key, content, "*");
     }
 
     @Override
@@ -118,13 +120,15 @@ final class S3Archive implements Archive {
     private boolean write(String key, ArchiveContent content, @Nullable String ifNoneMatch) {
         // A socket's timeout covers only reads, and a store that stops reading would block the write forever.
         Duration timeout = Duration.ofSeconds(30 + content.size() / MIN_UPLOAD_BYTES_PER_SECOND);
+        // MinIO closes the connection of a PUT that it refuses unread, which fails a later call unless the client expects it.
+        Map<String, List<String>> headers = ifNoneMatch == null ? Map.of() : Map.of("Connection", List.of("close"));
         return runCall(key, client -> {
             try {
                 client.putObject(
                         request -> request.bucket(bucket.name())
                                 .key(prefix + key)
                                 .ifNoneMatch(ifNoneMatch)
-                                .overrideConfiguration(configuration -> configuration.apiCallTimeout(timeout)),
+                                .overrideConfiguration(configuration -> configuration.apiCallTimeout(timeout).headers(headers)),
                         RequestBody.fromContentProvider(
                                 content.streams()::get, content.size(), "application/octet-stream"));
                 return true;
@@ -140,10 +144,20 @@ final class S3Archive implements Archive {
     private boolean readRange(String key, long objectOffset, byte[] target, int offset, int length) {
         String range = "bytes=" + objectOffset + "-" + (objectOffset + length - 1);
         return runCall(key, client -> {
-            try (InputStream body = client.getObject(
-                    request -> request.bucket(bucket.name()).key(prefix + key).range(range))) {
-                // The HTTP client throws if the connection ends before the stated length.
-                return body.readNBytes(target, offset, length) == length;
+            try {
+                return client.getObject(
+                        request -> request.bucket(bucket.name()).key(prefix + key).range(range), (response, body) -> {
+                            if (response.contentRange() == null && objectOffset > 0) {
+                                body.abort();
+                                throw NonRetryableException.builder().message("the store ignored the range " + range).build();
+                            }
+                            try {
+                                return body.readNBytes(target, offset, length) == length;
+                            } catch (IOException e) {
+                                // The connection ended before the stated length. The client retries only this exception.
+                                throw RetryableException.create("the body of the range " + range + " is incomplete", e);
+                            }
+                        });
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     return false;

@@ -1,4 +1,5 @@
 package com.hexmoor.server.process.archive;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 import com.hexmoor.server.config.ArchiveUrl;
 import java.time.Duration;
@@ -16,6 +17,9 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /** Configures the S3 client from the archive's URL, the environment and the profile files, and from nothing else. */
 final class S3Clients {
+    /** The default of 50 is below the number of a ledger node's threads that call the archive. */
+    private static final int MAX_CONNECTION_COUNT = 256;
+
     private S3Clients() {}
 
     static S3Client createClient(ArchiveUrl.Bucket bucket) {
@@ -25,8 +29,7 @@ final class S3Clients {
         return S3Client.builder()
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .socketTimeout(Duration.ofSeconds(15))
-                        // A store closes idle connections, and each closed one in the pool would use up an attempt.
-                        .connectionMaxIdleTime(Duration.ofSeconds(5)))
+                        .maxConnections(MAX_CONNECTION_COUNT))
                 .credentialsProvider(AwsCredentialsProviderChain.of(
                         SystemPropertyCredentialsProvider.create(),
                         EnvironmentVariableCredentialsProvider.create(),
@@ -34,12 +37,17 @@ final class S3Clients {
                         ProfileCredentialsProvider.builder()
                                 .profileFile(ProfileFileSupplier.defaultSupplier())
                                 .build()))
-                .overrideConfiguration(configuration -> configuration.retryStrategy(retries -> retries.maxAttempts(6)))
+                .overrideConfiguration(configuration -> configuration.retryStrategy(retries -> retries.retryOnException(S3Clients::isWriteConflict)))
                 .region(selectRegion(bucket))
                 .endpointOverride(bucket.endpoint())
                 // Other stores than Amazon's rarely have a DNS name for each bucket.
                 .forcePathStyle(hasCustomEndpoint)
                 .build();
+    }
+
+    /** Amazon S3 refuses one of two concurrent conditional writes in this way, and the client does not retry it by default. */
+    private static boolean isWriteConflict(Throwable failure) {
+        return failure instanceof S3Exception refusal && "ConditionalRequestConflict".equals(refusal.awsErrorDetails().errorCode());
     }
 
     private static Region selectRegion(ArchiveUrl.Bucket bucket) {

@@ -1,4 +1,13 @@
 package com.hexmoor.server.process.archive;
+import java.util.stream.Gatherers;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,12 +66,49 @@ class ArchiveTest {
             checkClustersAreSeparate(url);
             checkOutage(Archives.openCluster(url.replace("//archive/", "//missing-bucket/"), CLUSTER_ID));
 
+            for (int round = 0; round < 10; round++) {
+                String key = "races/" + round;
+                var content = ArchiveContent.of(new byte[round % 2 == 0 ? 8 : 1 << 20]);
+                assertThat(IntStream.range(0, 8).boxed().gather(Gatherers.mapConcurrent(8, _ -> archive.create(key, content))))
+                        .containsOnlyOnce(true);
+            }
+
             List<String> names =
                     IntStream.range(0, 1010).mapToObj("%04d"::formatted).toList();
             names.parallelStream().forEach(name -> archive.replace("pages/" + name, ONE_BYTE));
             assertThat(archive.list("pages", "0002", 2000)).isEqualTo(names.subList(3, names.size()));
         }
         checkOutage(archive);
+    }
+
+    /** MinIO gives none of these replies. */
+    @Test
+    void bucketRetriesConflictsAndCutBodiesAndRefusesAnIgnoredRange() throws IOException {
+        var replies = new ConcurrentLinkedQueue<HttpHandler>();
+        replies.add(exchange -> sendReply(exchange, 409, "<Error><Code>ConditionalRequestConflict</Code></Error>", 0));
+        replies.add(exchange -> sendReply(exchange, 412, "<Error><Code>PreconditionFailed</Code></Error>", 0));
+        replies.add(exchange -> sendReply(exchange, 206, "b", 1));
+        replies.add(exchange -> sendReply(exchange, 206, "bc", 0));
+        replies.add(exchange -> sendReply(exchange, 200, "abc", 0));
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> replies.remove().handle(exchange));
+        server.start();
+        try {
+            Archive archive = Archives.openRoot("s3://archive?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+            var target = new byte[2];
+
+            assertThat(archive.create("key", ONE_BYTE)).isFalse();
+            archive.read("key", 1, target, 0, 2);
+            assertThat(target).containsExactly('b', 'c');
+            checkFailure(Kind.UNAVAILABLE, () -> archive.read("key", 1, target, 0, 2));
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void refusesADirectoryBucket() {
+        assertThatThrownBy(() -> Archives.openRoot("s3://archive--use1-az4--x-s3")).hasMessageContaining("general purpose");
     }
 
     @Test
@@ -88,6 +134,18 @@ class ArchiveTest {
         assertThatThrownBy(() -> new Settings(Map.of("archive_url", url)))
                 .hasMessageContaining("s3://BUCKET")
                 .hasMessageNotContaining("secret");
+    }
+
+    private static void sendReply(HttpExchange exchange, int status, String body, int missingByteCount) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            if (status == 206) {
+                exchange.getResponseHeaders().set("Content-Range", "bytes 1-2/3");
+            }
+            exchange.sendResponseHeaders(status, body.length() + (long) missingByteCount);
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
+        }
     }
 
     private static void checkContract(Archive archive) {
