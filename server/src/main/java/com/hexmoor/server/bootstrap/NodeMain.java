@@ -1,4 +1,5 @@
 package com.hexmoor.server.bootstrap;
+import com.hexmoor.server.runtime.SettingConflictException;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
@@ -86,6 +87,11 @@ public final class NodeMain {
 
     /** Stops at once and without shutdown hooks, because the node's state can no longer be trusted. */
     private static void halt(EventLog log, Throwable failure) {
+        if (failure instanceof SettingConflictException) {
+            log.close();
+            System.err.println("hexmoor: " + failure.getMessage());
+            Runtime.getRuntime().halt(1);
+        }
         try {
             var stackTrace = new StringWriter();
             failure.printStackTrace(new PrintWriter(stackTrace));
