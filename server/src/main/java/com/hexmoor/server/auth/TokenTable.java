@@ -126,6 +126,19 @@ public final class TokenTable {
         return new TokenTable(tokens, principalNames, creationCount, revocationCount + 1);
     }
 
+    /** Returns the table without access to the ledger indexes from ledgerCount on. A token for only those is revoked. */
+    public TokenTable retainLedgers(int ledgerCount) {
+        var tokens = new ArrayList<Token>();
+        long newRevocationCount = revocationCount;
+        for (Token token : tokensById.values()) {
+            var scope = new Scope(token.scope().ranges().stream().filter(range -> range.ledger() < ledgerCount).toList());
+            boolean losesAllAccess = scope.isUnrestricted() && !token.scope().isUnrestricted();
+            newRevocationCount += losesAllAccess ? 1 : 0;
+            tokens.add(new Token(token.id(), token.hash(), token.principal(), token.principalNumber(), token.role(), scope, token.revoked() || losesAllAccess));
+        }
+        return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
+    }
+
     public ByteWriter encode(ByteWriter out) {
         out.writeVarint(tokensById.size());
         tokensById.values().forEach(token -> token.encode(out));

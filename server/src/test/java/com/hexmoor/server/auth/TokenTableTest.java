@@ -1,4 +1,5 @@
 package com.hexmoor.server.auth;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,22 @@ class TokenTableTest {
         assertThat(decoded.findValidToken("next"))
                 .isEqualTo(new Token(1501, "next", "early", 2, TokenRole.READ, SCOPE, false));
         assertThat(decoded.getVersion()).isEqualTo(3001);
+    }
+
+    @Test
+    void droppedLedgerLeavesNoAccessToItsIndex() {
+        var kept = new ScopeRange(1, 0, 9);
+        var dropped = new ScopeRange(2, 0, 9);
+
+        TokenTable table = TokenTable.EMPTY
+                .addToken("all", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                .addToken("both", "first", TokenRole.READ, new Scope(List.of(kept, dropped)))
+                .addToken("dropped", "second", TokenRole.READ, new Scope(List.of(dropped)))
+                .retainLedgers(2);
+
+        assertThat(table.findValidToken("all").scope()).isEqualTo(Scope.UNRESTRICTED);
+        assertThat(table.findValidToken("both").scope().ranges()).containsExactly(kept);
+        assertThat(table.findValidToken("dropped")).isNull();
     }
 
     @Test

@@ -60,7 +60,7 @@ public final class ClusterBackup {
                         images.stream().map(LedgerBackup.CopiedImage::inherited).toList(),
                         false)
                 .write(target);
-        StateArchiver.writeRestoredState(target, state.tokens(), timeMillis);
+        StateArchiver.writeRestoredState(target, state.tokens().retainLedgers(ledgers.size()), timeMillis);
         return timeMillis;
     }
 }
