@@ -48,6 +48,25 @@ Each was compiled into the simulator, and run from seed 0.
 | A reader skips a missing segment as if it had no records | 8 of 1,000 |
 | A query that meets a missing object answers `not_found` | 8 of 1,000 |
 
+Each kind was later planted again, and run against the unit tests.
+
+| Bug | Fails |
+|---|---|
+| The deleter skips its read-back | `HistoryArchiveTest.objectDamagedAfterItsConfirmationIsUploadedAgainBeforeTheDeletion` |
+| The union of two id intervals ends with the second, even if the first is longer | `IdIntervalsTest.coverEveryIdWithinTheLimit`, on all 40 seeds |
+| An unreadable id partition counts as searched | `SealedIdsTest.aMissingOrDamagedObjectIsNeverAnAbsentId` |
+| A query that meets a missing object answers `not_found` | `OldHistoryTest.missingSegmentIsNeverAnAbsentAccount`, which was added for it |
+| A history looks for its turn to delete only once a second | `SegmentDeleterTest`: 846 KB are left where the limit is 200 KB |
+
+## Log pages of archived retries
+
+A repeat's record names its original, whose outcome a log page needs. Reading those one after another never finished a page of 2,000
+shuffled retries in the simulator, at 20 ms a request. Storing the outcome in the repeat would make a segment's bytes depend on when the original was decided.
+The originals are now sorted and read by 16 threads, in growing rounds, and the page ends early after 500 ms.
+
+Archived lookups had the same flaw: they ran one at a time, on the statements' thread. They now use those 16 threads. A statement's page already
+ended after 128 requests.
+
 ## What went wrong
 
 - **A log that ended exactly with a segment seemed shorter.** No tail followed, and the segment's marks lacked the last one.

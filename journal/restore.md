@@ -21,7 +21,12 @@ also starts at that position's batch time, or a slow clock on the new machines w
 |---|---|
 | The old one | A ledger that was ahead has segments beyond the position, under the names that the new cluster would write |
 | Its own, with reads falling back to the old | Takes constant time, but a local cluster's archive is inside the old directory, whose deletion would then lose history |
-| A copy | Chosen. It takes time in proportion to the archive, and lets a restore be rehearsed beside the running cluster. |
+| A copy, before the start | Built first. The outage then grows with the archive: at 1 GB/s, a year at the peak rate takes six days. |
+| A copy that the nodes make in the background | The command would exit while the old directory was still needed, and a script would delete it. |
+| A copy by the command, after it has written the cluster, with reads falling back meanwhile | Chosen. The cluster can start at once, and exit code 0 still means that the old archive may go, unless `--defer-copy` was given. |
+
+The fallback and the copy share one filter, which excludes the old cluster's later objects. A segment is searched for backward from the
+newest, so that the start depends on no old object.
 
 The nodes load their own state, because the command does not run on their machines.
 
@@ -37,3 +42,18 @@ leaves 1.8.
 The first version took the tokens and the configuration as they were. Only the leader uploads them, so they are older than the
 histories whenever it alone cannot reach the archive. A restore then applied one leg of a transfer whose other ledger it did not
 know, and gave a lost principal's number to the next new one. That object now holds the position that it covers.
+
+## An archive belongs to one log
+
+An audit restarted a lost cluster on empty disks, with its old `cluster.toml`, before running `restore`. The new leader replaced the archived
+tokens and position with its own: a restore gave position 3 of 40,008, and a retry of a committed transfer was rejected. Going back to copies of
+the data directories, and then upgrading again, mixed two histories, and a restore then had one leg of 50,000 transfers.
+
+| Option | Verdict |
+|---|---|
+| The leader checks the archived cursor against its log | After a long outage of the archive, the log no longer has that cursor. |
+| Each replica compares the last archived records with its own | It protects neither the tokens nor the position. |
+| A random id in the log and in the archived state | Chosen. Replicas learn it from the sequencers, and write nothing while it differs. |
+
+Old disks have the right id, so a leader also admits nothing if the archive is ahead of its log. A leader with an empty log waits for one read of
+the archive, but not beyond its failure or 10 s: otherwise an archive that is down would stop a new cluster.

@@ -1,4 +1,5 @@
 package com.hexmoor.testing.simulation;
+import com.hexmoor.protocol.frame.ErrorCode;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
@@ -106,6 +107,19 @@ class OldHistoryTest {
         intact.forEach(archive.getObjects()::putIfAbsent);
         cluster.requireFinished(30 * SECOND);
         audit.auditCluster();
+    }
+
+    @Test
+    void missingSegmentIsNeverAnAbsentAccount() {
+        listSegmentKeys().forEach(archive.getObjects()::remove);
+        restartReplicas();
+        var replies = new ArrayList<Reply>();
+
+        cluster.workload.getAdmin().sendRequest(new Request.ReadStatement(Request.LATEST, 0, ACCOUNT, 0, Long.MAX_VALUE, "", 500), replies::add);
+        cluster.context.getScheduler().runUntil(() -> !replies.isEmpty(), 30 * SECOND);
+
+        assertThat(replies).singleElement().isInstanceOfSatisfying(
+                Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.LEDGER_UNAVAILABLE));
     }
 
     @Test
