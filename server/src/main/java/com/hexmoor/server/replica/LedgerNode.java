@@ -74,6 +74,9 @@ public final class LedgerNode implements Node {
                 answeringSequencers.set(link.getPeer());
                 long requestNanos = message.readVarint();
                 long endPosition = message.readVarint();
+                if (services.archive() != null) {
+                    services.archive().setLogId(message.readLong());
+                }
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
             }
             default -> { // The sender's configuration may be older, and still place the ledger here.
@@ -193,7 +196,8 @@ public final class LedgerNode implements Node {
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
         hosts.stream().filter(ReplicaHost::isBackfilling).forEach(host -> message.writeVarint(host.ledger));
         sendToSequencers(message);
-        if (!isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
+        boolean needsLogId = services.archive() != null && !services.archive().hasLogId();
+        if (needsLogId || !isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(
                     new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(runtime.getNanoTime()));
         }

@@ -1,4 +1,7 @@
 package com.hexmoor.server.replica;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.replica.backup.FencedArchive;
+import org.jspecify.annotations.Nullable;
 
 import com.hexmoor.server.query.QueryQueues;
 import com.hexmoor.server.replica.input.HeapBudget;
@@ -25,10 +28,12 @@ record NodeServices(
         TransferQueue transfers,
         QueryQueues queryQueues,
         HistoryVolume historyVolume,
+        @Nullable FencedArchive archive,
         BackgroundQueue fileQueue,
         BackgroundQueue backupQueue,
         List<BackgroundQueue> loadQueues) {
     static NodeServices create(NodeRuntime runtime) {
+        Archive archive = runtime.getArchive();
         return new NodeServices(
                 new HeapBudget(runtime),
                 new PeerLinks(runtime),
@@ -36,6 +41,7 @@ record NodeServices(
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
                 new HistoryVolume(runtime),
+ archive == null ? null : new FencedArchive(archive),
                 runtime.createBackgroundQueue("generations"),
                 runtime.createBackgroundQueue("backup"),
                 Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))

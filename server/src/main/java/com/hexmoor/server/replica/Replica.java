@@ -79,12 +79,13 @@ final class Replica implements ReplicaView {
         Checkpointer.Metadata metadata = loaded.metadata();
         long checkpointPosition = metadata == null ? 0 : metadata.historyPosition();
 
+        Archive archive = services.archive();
         history = new History(
                 runtime,
                 directory.getDirectory(ReplicaPart.HISTORY),
                 checkpointPosition,
                 memory.getTotalBytes(),
-                ArchivedHistory.open(runtime, ledger));
+                archive == null ? null : new ArchivedHistory(archive, runtime.getCluster().ledgers().get(ledger)));
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
             idIndex = new IdIndex(
@@ -136,7 +137,6 @@ final class Replica implements ReplicaView {
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(
                 runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
-        Archive archive = runtime.getArchive();
         backups = archive == null
                 ? null
                 : new BackupUploader(

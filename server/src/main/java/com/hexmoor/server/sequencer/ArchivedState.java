@@ -1,4 +1,5 @@
 package com.hexmoor.server.sequencer;
+import org.jspecify.annotations.Nullable;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -10,20 +11,30 @@ import com.hexmoor.server.storage.archive.ChecksummedObjects;
 /**
  * The sequencers' part of a backup. It is one object, so its parts are always of one moment.
  *
+ * @param logId a random number that the log has committed, which tells it from another log of the same cluster id
  * @param position every ledger and principal of the log through this position is included
  * @param configuration the text of cluster.toml
  */
-public record ArchivedState(long position, Layout layout, String configuration, TokenTable tokens) {
+public record ArchivedState(long logId, long position, Layout layout, String configuration, TokenTable tokens) {
     public static final String KEY = "cluster/state";
 
     /** Blocks, and throws ArchiveException or CorruptDataException. */
     public static ArchivedState read(Archive archive) {
-        ByteReader in = StateArchiver.readObject(archive, KEY);
-        return new ArchivedState(in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
+        return decode(StateArchiver.readObject(archive, KEY));
+    }
+
+    /** Returns null if the object is missing or damaged. Blocks, and throws ArchiveException. */
+    public static @Nullable ArchivedState readIfIntact(Archive archive) {
+        ByteReader in = ChecksummedObjects.read(archive, KEY);
+        return in == null ? null : decode(in);
+    }
+
+    private static ArchivedState decode(ByteReader in) {
+        return new ArchivedState(in.readLong(), in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
     }
 
     void write(Archive archive) {
-        ByteWriter out = layout.encode(new ByteWriter().writeVarint(position)).writeString(configuration);
+        ByteWriter out = layout.encode(new ByteWriter().writeLong(logId).writeVarint(position)).writeString(configuration);
         ChecksummedObjects.write(archive, KEY, tokens.encode(out));
     }
 }

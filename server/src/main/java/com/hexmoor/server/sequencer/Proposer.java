@@ -70,7 +70,11 @@ final class Proposer {
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
         }
-        appendEntry(SequencerState.NO_OP_ENTRY, state.getPosition(), LogEntry.createBuffer(0));
+        ByteWriter opening = LogEntry.createBuffer(Long.BYTES);
+        if (state.getLogId() == 0 && runtime.getArchive() != null) {
+            opening.writeLong(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+        }
+        appendEntry(SequencerState.NO_OP_ENTRY, state.getPosition(), opening);
         String adminHash = runtime.getCluster().adminTokenHash();
         if (state.getTokens().findByHash(adminHash) == null) {
             ByteWriter buffer = LogEntry.createBuffer(256);

@@ -111,6 +111,7 @@ public final class SequencerNode implements Node {
 
     @Override
     public long doWork(long nowNanos) {
+        archiver.startFirstRead();
         // The first leader of a restored cluster needs its tokens.
         if (log.getLastIndex() > 0 || archiver.loadInitialState() != null) {
             raft.updateState();
@@ -129,7 +130,7 @@ public final class SequencerNode implements Node {
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
         deadlineNanos = Math.min(deadlineNanos, batchFeed.sendOutput(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, assembler.doWork(nowNanos));
-        gateways.sendOutput(nowNanos, !isLogBehindReplica());
+        gateways.sendOutput(nowNanos, !mayLogBeLost());
         slices.startScans();
         answerLogEndRequests();
         // The successor may need this node's vote, so it stays until that election has ended.
@@ -147,7 +148,7 @@ public final class SequencerNode implements Node {
         raft.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
         if (raft.isLeader() || log.getLastIndex() == 0) {
-            archiver.addProblems(problems);
+            archiver.addProblems(problems, proposer != null);
         }
         if (isLogBehindReplica()) {
             problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
@@ -160,7 +161,7 @@ public final class SequencerNode implements Node {
                 && !raft.hasDamagedSegment()
                 && raft.isCurrent()
                 && (!raft.isLeader() || (raft.hasHealthyQuorum() && isLogVerified()));
-        return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems);
+        return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems, raft.isLeader() ? archiver.listWarnings() : List.of(), null);
     }
 
     @Override
@@ -180,14 +181,18 @@ public final class SequencerNode implements Node {
             logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
                     .writeByte(MessageType.LOG_END)
                     .writeVarint(sendNanos)
-                    .writeVarint(log.getLastPosition())));
+                    .writeVarint(log.getLastPosition()).writeLong(committedState.getLogId())));
             logEndRequests.clear();
         }
     }
 
     /** New operations must not take positions that the replicas have already executed in a lost log. */
     private boolean isLogVerified() {
-        return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !isLogBehindReplica();
+        return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !mayLogBeLost();
+    }
+
+    private boolean mayLogBeLost() {
+        return isLogBehindReplica() || (proposer != null && archiver.mayLogBeLost());
     }
 
     /** A replica may be ahead of this node's commit index, because a follower can commit first. */
@@ -223,9 +228,9 @@ public final class SequencerNode implements Node {
         if (proposer == null && raft.isLeader()) {
             SequencerState state =
                     log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
+            archiver.onElected(log);
             proposer = new Proposer(runtime, raft, log, state);
             gateways.setProposer(proposer);
-            archiver.onElected();
         }
     }
 

@@ -20,6 +20,9 @@ final class SequencerState {
     static final int TOKEN_ENTRY = 5;
     static final int LAYOUT_ENTRY = 6;
 
+    /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
+    private static final int LOG_ID_TAG = 0;
+
     /** Receives the placement of each chunk of an applied batch. */
     @FunctionalInterface
     interface PlacementListener {
@@ -31,6 +34,7 @@ final class SequencerState {
     private SessionTable sessions = new SessionTable();
     private TokenTable tokens = TokenTable.EMPTY;
     private @Nullable Layout layout;
+    private long logId;
     private long lastIndex;
 
     /** Returns the state before the first entry of a log that continues after position. */
@@ -48,6 +52,11 @@ final class SequencerState {
     @Nullable
     Layout getLayout() {
         return layout;
+    }
+
+    /** Returns {@link ArchivedState#logId()}, or 0 until a leader with an archive has opened a term. */
+    long getLogId() {
+        return logId;
     }
 
     LogSummary getSummary() {
@@ -81,7 +90,11 @@ final class SequencerState {
                     restoreSnapshot(entry.readPayload());
                 }
             }
-            case LogEntry.SEGMENT_END, NO_OP_ENTRY -> {}
+            case LogEntry.SEGMENT_END -> {}
+            case NO_OP_ENTRY -> {
+                ByteReader payload = entry.readPayload();
+                logId = payload.hasRemaining() ? payload.readLong() : logId;
+            }
             case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
@@ -96,6 +109,9 @@ final class SequencerState {
         summary.encode(out);
         sessions.encode(out.writeVarint(timeMillis));
         tokens.encode(out);
+        if (logId != 0) {
+            out.writeByte(LOG_ID_TAG).writeLong(logId);
+        }
         return layout == null ? out : layout.encode(out);
     }
 
@@ -111,6 +127,11 @@ final class SequencerState {
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);
         tokens = TokenTable.decode(in);
+        logId = 0;
+        if (in.hasRemaining() && in.getArray()[in.getOffset()] == LOG_ID_TAG) {
+            in.skip(1);
+            logId = in.readLong();
+        }
         layout = in.hasRemaining() ? Layout.decode(in) : null;
     }
 

@@ -1,4 +1,5 @@
 package com.hexmoor.server.sequencer;
+import com.hexmoor.server.raft.SegmentLog;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -21,7 +22,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the token table and the configuration in the archive, and reads the tokens that a restored cluster starts with. */
+/**
+ * Keeps the token table and the configuration in the archive, and reads the tokens that a restored cluster starts with. It
+ * never replaces the state of another log, or a later state of this one: after a loss of the disks, that is the backup.
+ */
 public final class StateArchiver {
     /** A copy for operators to read. */
     private static final String CONFIGURATION_KEY = "cluster/cluster.toml";
@@ -34,6 +38,9 @@ public final class StateArchiver {
     /** The objects are renewed this often, since they can be damaged, or overwritten by a deposed leader. */
     private static final long VERIFY_INTERVAL_NANOS = 30_000_000_000L;
 
+    /** A leader with an empty log waits this long for an archive that does not answer. */
+    private static final long FIRST_READ_TIMEOUT_NANOS = 10_000_000_000L;
+
     private final NodeRuntime runtime;
     private final @Nullable Archive archive;
     private final BackgroundQueue queue;
@@ -42,6 +49,17 @@ public final class StateArchiver {
     private @Nullable SequencerState restoredState;
     private @Nullable TokenTable uploadedTokens;
     private long uploadedLayoutVersion;
+
+    /** What the archive held at the last read. */
+    private volatile @Nullable ArchivedState archivedState;
+
+    // An archived position above both of these is from no earlier leader of this log, nor from this one.
+    private volatile long positionAtElection;
+    private volatile long lastWrittenPosition;
+
+    private boolean hasStartedFirstRead;
+    private long firstReadDeadlineNanos;
+    private boolean isLogNew;
     private long firstUploadNanos;
     private long uploadedPosition;
     private long nextPositionNanos;
@@ -89,8 +107,37 @@ public final class StateArchiver {
         return null;
     }
 
-    /** Delays a new leader's first upload, which would compete with the backlog of the election. */
-    void onElected() {
+    /** Reads the archived state once, so that it is known by the time that this node leads. */
+    void startFirstRead() {
+        Archive store = archive;
+        if (store != null && !hasStartedFirstRead) {
+            hasStartedFirstRead = true;
+            firstReadDeadlineNanos = runtime.getNanoTime() + FIRST_READ_TIMEOUT_NANOS;
+            Runnable task = () -> {
+                try {
+                    archivedState = ArchivedState.readIfIntact(store);
+                } catch (ArchiveException unavailable) {
+                    // Each upload reads it again, and reports the failure.
+                }
+            };
+            queue.execute(task, () -> firstReadDeadlineNanos = 0);
+        }
+    }
+
+    /** Returns whether this leader must admit nothing, because its log may lack operations that were acknowledged. */
+    boolean mayLogBeLost() {
+        return isArchiveAhead() || (isLogNew && runtime.getNanoTime() < firstReadDeadlineNanos);
+    }
+
+    private boolean isArchiveAhead() {
+        ArchivedState archived = archivedState;
+        return archived != null && archived.position() > Math.max(positionAtElection, lastWrittenPosition);
+    }
+
+    /** Must precede a new leader's first entry. It delays the first upload, which would compete with the election's backlog. */
+    void onElected(SegmentLog log) {
+        isLogNew = log.getLastIndex() == 0;
+        positionAtElection = isLogNew ? restoredPosition : log.getLastPosition();
         firstUploadNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
     }
 
@@ -110,10 +157,19 @@ public final class StateArchiver {
                         && nowNanos < nextVerifyNanos)) {
             return;
         }
+        long logId = committed.getLogId();
         startTask(
                 store -> {
+                    ArchivedState archived = ArchivedState.readIfIntact(store);
+                    archivedState = archived;
+                    if (archived != null && (archived.logId() != logId || isArchiveAhead())) {
+                        throw new CorruptDataException("it holds another history of this cluster id, so nothing is uploaded;"
+                                + " restore from it, or set another archive_url");
+                    }
+                    // A write that fails may still take effect.
+                    lastWrittenPosition = position;
                     String configuration = ClusterToml.format(cluster);
-                    new ArchivedState(position, cluster.layout(), configuration, tokens).write(store);
+                    new ArchivedState(logId, position, cluster.layout(), configuration, tokens).write(store);
                     replaceIfDifferent(store, CONFIGURATION_KEY, configuration.getBytes(StandardCharsets.UTF_8));
                     if (restoredPosition > 0) {
                         restoreSource = RestoreSource.read(store);
@@ -137,8 +193,12 @@ public final class StateArchiver {
                         + " until hexmoor restore, or restore --resume, has copied it");
     }
 
-    void addProblems(List<String> problems) {
-        if (failure != null) {
+    void addProblems(List<String> problems, boolean isLeader) {
+        ArchivedState archived = archivedState;
+        if (isLeader && archived != null && isArchiveAhead()) {
+            problems.add("The archive reaches position " + archived.position() + ", but the log ended at " + positionAtElection
+                    + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
+        } else if (failure != null) {
             problems.add("Cannot use the archive for the tokens and the configuration: " + failure);
         }
     }

@@ -126,7 +126,7 @@ public final class MessageType {
     /** Ledger node to sequencers: varint send time. */
     public static final int FETCH_LOG_END = 90;
 
-    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log. */
+    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id. */
     public static final int LOG_END = 91;
 
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */

@@ -1,4 +1,5 @@
 package com.hexmoor.testing.simulation;
+import com.hexmoor.server.config.Role;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
@@ -114,6 +115,11 @@ class RestoreTest {
 
         assertThat((long) position).isGreaterThanOrEqualTo(minPosition);
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
+
+        restored.context.getScheduler().runFor(3 * SECOND);
+        assertThat(restored.context.findMachines(node -> node.role() == Role.SEQUENCER))
+                .flatMap(machine -> machine.getStatus().warnings())
+                .anyMatch(warning -> warning.contains("file:/old"));
 
         RestoreSource inherited = Objects.requireNonNull(RestoreSource.read(target));
         inherited.listKeys(backup).forEach(key -> RestoreSource.copyObject(key, backup, target));

@@ -49,14 +49,6 @@ public final class ArchivedHistory {
         tailDirectory = "ledgers/" + ledgerCode + "/tails/";
     }
 
-    /** Returns null if the cluster has no archive. */
-    public static @Nullable ArchivedHistory open(NodeRuntime runtime, int ledger) {
-        Archive objects = runtime.getArchive();
-        return objects == null
-                ? null
-                : new ArchivedHistory(objects, runtime.getCluster().ledgers().get(ledger));
-    }
-
     /** Returns the last log cursor through which the archive holds every record of the ledger, with its outcome. */
     public LogCursor findEnd() {
         // Tails are deleted after their segments are uploaded, so they are listed first.

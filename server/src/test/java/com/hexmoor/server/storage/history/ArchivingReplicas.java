@@ -49,7 +49,7 @@ final class ArchivingReplicas {
     void startReplica(int replica) {
         machines.get(replica).start(runtime -> {
             var history =
-                    new History(runtime, "history", 0, runtime.getMemoryBytes(), ArchivedHistory.open(runtime, 0));
+                    new History(runtime, "history", 0, runtime.getMemoryBytes(), runtime.getArchive() == null ? null : openArchive());
             histories[replica] = history;
             history.retainAfter(Long.MAX_VALUE);
             var maintenance = new HistoryMaintenance(
