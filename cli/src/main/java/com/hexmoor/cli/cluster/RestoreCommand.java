@@ -244,7 +244,8 @@ public final class RestoreCommand implements Callable<Integer> {
             values.put("archive_url", getAbsoluteSourceUrl());
         }
         if (overrides.containsKey("history_segment_bytes")) {
-            throw new IllegalArgumentException("a restore keeps history_segment_bytes, because the archived segments have that size");
+            throw new IllegalArgumentException(
+                    "a restore keeps history_segment_bytes, because the archived segments have that size");
         }
         values.putAll(overrides);
         values.put("restored_position", Long.toString(position));

@@ -131,10 +131,19 @@ public final class TokenTable {
         var tokens = new ArrayList<Token>();
         long newRevocationCount = revocationCount;
         for (Token token : tokensById.values()) {
-            var scope = new Scope(token.scope().ranges().stream().filter(range -> range.ledger() < ledgerCount).toList());
+            var scope = new Scope(token.scope().ranges().stream()
+                    .filter(range -> range.ledger() < ledgerCount)
+                    .toList());
             boolean losesAllAccess = scope.isUnrestricted() && !token.scope().isUnrestricted();
             newRevocationCount += losesAllAccess ? 1 : 0;
-            tokens.add(new Token(token.id(), token.hash(), token.principal(), token.principalNumber(), token.role(), scope, token.revoked() || losesAllAccess));
+            tokens.add(new Token(
+                    token.id(),
+                    token.hash(),
+                    token.principal(),
+                    token.principalNumber(),
+                    token.role(),
+                    scope,
+                    token.revoked() || losesAllAccess));
         }
         return new TokenTable(tokens, principalNames, creationCount, newRevocationCount);
     }

@@ -1,5 +1,4 @@
 package com.hexmoor.server.bootstrap;
-import com.hexmoor.server.runtime.SettingConflictException;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
@@ -9,6 +8,7 @@ import com.hexmoor.server.config.ClusterValidator;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.SyncFailure;
+import com.hexmoor.server.runtime.SettingConflictException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -26,7 +26,8 @@ public sealed interface ArchiveUrl {
             throw new IllegalArgumentException("an archive URL must be " + SYNTAX);
         }
         if (url instanceof Bucket bucket && bucket.name().endsWith("--x-s3")) {
-            throw new IllegalArgumentException("an archive needs a general purpose bucket, because a directory bucket lists its keys in no order");
+            throw new IllegalArgumentException(
+                    "an archive needs a general purpose bucket, because a directory bucket lists its keys in no order");
         }
         return url;
     }

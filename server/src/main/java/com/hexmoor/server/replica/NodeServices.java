@@ -1,17 +1,17 @@
 package com.hexmoor.server.replica;
-import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.replica.backup.FencedArchive;
-import org.jspecify.annotations.Nullable;
 
 import com.hexmoor.server.query.QueryQueues;
+import com.hexmoor.server.replica.backup.FencedArchive;
 import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.recovery.TransferQueue;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.history.HistoryVolume;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all replicas of a node share.
@@ -41,7 +41,7 @@ record NodeServices(
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
                 new HistoryVolume(runtime),
- archive == null ? null : new FencedArchive(archive),
+                archive == null ? null : new FencedArchive(archive),
                 runtime.createBackgroundQueue("generations"),
                 runtime.createBackgroundQueue("backup"),
                 Stream.generate(() -> runtime.createBackgroundQueue("checkpoint-load"))

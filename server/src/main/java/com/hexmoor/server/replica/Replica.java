@@ -85,7 +85,10 @@ final class Replica implements ReplicaView {
                 directory.getDirectory(ReplicaPart.HISTORY),
                 checkpointPosition,
                 memory.getTotalBytes(),
-                archive == null ? null : new ArchivedHistory(archive, runtime.getCluster().ledgers().get(ledger)));
+                archive == null
+                        ? null
+                        : new ArchivedHistory(
+                                archive, runtime.getCluster().ledgers().get(ledger)));
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
             idIndex = new IdIndex(

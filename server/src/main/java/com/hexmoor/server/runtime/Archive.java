@@ -16,6 +16,14 @@ public interface Archive {
     /** The size of an object that does not exist. */
     long ABSENT = -1;
 
+    int MAX_PIECE_BYTES = 128 << 10;
+
+    @FunctionalInterface
+    interface PieceConsumer {
+        /** The first length bytes of piece are valid during the call. */
+        void acceptPiece(long objectOffset, byte[] piece, int length);
+    }
+
     /** Writes an object unless key exists, and returns whether it did. A retried write may find its own object. */
     boolean create(String key, ArchiveContent content);
 
@@ -24,6 +32,17 @@ public interface Archive {
 
     /** Reads exactly length bytes, and throws if the object is missing or ends before them. */
     void read(String key, long objectOffset, byte[] target, int offset, int length);
+
+    /** Passes a whole object to consumer, in order and in at least one piece, and throws if it is missing. */
+    default void readPieces(String key, PieceConsumer consumer) {
+        long size = Math.max(0, getSize(key));
+        var piece = new byte[Math.clamp(size, 1, MAX_PIECE_BYTES)];
+        for (long objectOffset = 0; objectOffset == 0 || objectOffset < size; objectOffset += piece.length) {
+            int length = (int) Math.min(piece.length, size - objectOffset);
+            read(key, objectOffset, piece, 0, length);
+            consumer.acceptPiece(objectOffset, piece, length);
+        }
+    }
 
     /** Reads one version of a whole object, and throws if it is missing. */
     byte[] readAll(String key);

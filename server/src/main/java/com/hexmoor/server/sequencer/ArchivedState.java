@@ -1,5 +1,4 @@
 package com.hexmoor.server.sequencer;
-import org.jspecify.annotations.Nullable;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -7,6 +6,7 @@ import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequencers' part of a backup. It is one object, so its parts are always of one moment.
@@ -30,11 +30,13 @@ public record ArchivedState(long logId, long position, Layout layout, String con
     }
 
     private static ArchivedState decode(ByteReader in) {
-        return new ArchivedState(in.readLong(), in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
+        return new ArchivedState(
+                in.readLong(), in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
     }
 
     void write(Archive archive) {
-        ByteWriter out = layout.encode(new ByteWriter().writeLong(logId).writeVarint(position)).writeString(configuration);
+        ByteWriter out = layout.encode(new ByteWriter().writeLong(logId).writeVarint(position))
+                .writeString(configuration);
         ChecksummedObjects.write(archive, KEY, tokens.encode(out));
     }
 }

@@ -161,7 +161,14 @@ public final class SequencerNode implements Node {
                 && !raft.hasDamagedSegment()
                 && raft.isCurrent()
                 && (!raft.isLeader() || (raft.hasHealthyQuorum() && isLogVerified()));
-        return new NodeStatus(isReady, raft.isLeader(), committedState.getPosition(), List.of(), problems, raft.isLeader() ? archiver.listWarnings() : List.of(), null);
+        return new NodeStatus(
+                isReady,
+                raft.isLeader(),
+                committedState.getPosition(),
+                List.of(),
+                problems,
+                raft.isLeader() ? archiver.listWarnings() : List.of(),
+                null);
     }
 
     @Override
@@ -181,7 +188,8 @@ public final class SequencerNode implements Node {
             logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
                     .writeByte(MessageType.LOG_END)
                     .writeVarint(sendNanos)
-                    .writeVarint(log.getLastPosition()).writeLong(committedState.getLogId())));
+                    .writeVarint(log.getLastPosition())
+                    .writeLong(committedState.getLogId())));
             logEndRequests.clear();
         }
     }

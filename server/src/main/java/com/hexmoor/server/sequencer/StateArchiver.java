@@ -1,5 +1,4 @@
 package com.hexmoor.server.sequencer;
-import com.hexmoor.server.raft.SegmentLog;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -7,6 +6,7 @@ import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -163,8 +163,9 @@ public final class StateArchiver {
                     ArchivedState archived = ArchivedState.readIfIntact(store);
                     archivedState = archived;
                     if (archived != null && (archived.logId() != logId || isArchiveAhead())) {
-                        throw new CorruptDataException("it holds another history of this cluster id, so nothing is uploaded;"
-                                + " restore from it, or set another archive_url");
+                        throw new CorruptDataException(
+                                "it holds another history of this cluster id, so nothing is uploaded;"
+                                        + " restore from it, or set another archive_url");
                     }
                     // A write that fails may still take effect.
                     lastWrittenPosition = position;
@@ -196,8 +197,10 @@ public final class StateArchiver {
     void addProblems(List<String> problems, boolean isLeader) {
         ArchivedState archived = archivedState;
         if (isLeader && archived != null && isArchiveAhead()) {
-            problems.add("The archive reaches position " + archived.position() + ", but the log ended at " + positionAtElection
-                    + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
+            problems.add(
+                    "The archive reaches position " + archived.position() + ", but the log ended at "
+                            + positionAtElection
+                            + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
         } else if (failure != null) {
             problems.add("Cannot use the archive for the tokens and the configuration: " + failure);
         }

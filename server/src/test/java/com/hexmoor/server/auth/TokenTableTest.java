@@ -1,5 +1,4 @@
 package com.hexmoor.server.auth;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TokenTableTest {

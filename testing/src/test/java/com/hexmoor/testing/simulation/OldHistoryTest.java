@@ -1,10 +1,10 @@
 package com.hexmoor.testing.simulation;
-import com.hexmoor.protocol.frame.ErrorCode;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LogEntry;
@@ -115,11 +115,18 @@ class OldHistoryTest {
         restartReplicas();
         var replies = new ArrayList<Reply>();
 
-        cluster.workload.getAdmin().sendRequest(new Request.ReadStatement(Request.LATEST, 0, ACCOUNT, 0, Long.MAX_VALUE, "", 500), replies::add);
+        cluster.workload
+                .getAdmin()
+                .sendRequest(
+                        new Request.ReadStatement(Request.LATEST, 0, ACCOUNT, 0, Long.MAX_VALUE, "", 500),
+                        replies::add);
         cluster.context.getScheduler().runUntil(() -> !replies.isEmpty(), 30 * SECOND);
 
-        assertThat(replies).singleElement().isInstanceOfSatisfying(
-                Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.LEDGER_UNAVAILABLE));
+        assertThat(replies)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.LEDGER_UNAVAILABLE));
     }
 
     @Test

@@ -1,5 +1,4 @@
 package com.hexmoor.testing.simulation;
-import com.hexmoor.server.config.Role;
 
 import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.LedgerCreation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;

@@ -1,7 +1,4 @@
 package com.hexmoor.server.process.archive;
-import java.util.Map;
-import software.amazon.awssdk.core.exception.NonRetryableException;
-import software.amazon.awssdk.core.exception.RetryableException;
 
 import com.hexmoor.server.config.ArchiveUrl;
 import com.hexmoor.server.runtime.Archive;
@@ -13,8 +10,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.NonRetryableException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -61,6 +61,23 @@ final class S3Archive implements Archive {
         if (length == 0 ? getSize(key) == ABSENT : !readRange(key, objectOffset, target, offset, length)) {
             throw new ArchiveException(Kind.MISSING, key, null);
         }
+    }
+
+    /** One request, so that the rate does not depend on the round trip. A cut body is not retried. */
+    @Override
+    public void readPieces(String key, PieceConsumer consumer) {
+        runCall(key, client -> {
+            try (InputStream body =
+                    client.getObject(request -> request.bucket(bucket.name()).key(prefix + key))) {
+                var piece = new byte[MAX_PIECE_BYTES];
+                long objectOffset = 0;
+                for (int length = piece.length; length == piece.length; objectOffset += length) {
+                    length = body.readNBytes(piece, 0, piece.length);
+                    consumer.acceptPiece(objectOffset, piece, length);
+                }
+                return objectOffset;
+            }
+        });
     }
 
     @Override
@@ -120,7 +137,8 @@ final class S3Archive implements Archive {
     private boolean write(String key, ArchiveContent content, @Nullable String ifNoneMatch) {
         // A socket's timeout covers only reads, and a store that stops reading would block the write forever.
         Duration timeout = Duration.ofSeconds(30 + content.size() / MIN_UPLOAD_BYTES_PER_SECOND);
-        // MinIO closes the connection of a PUT that it refuses unread, which fails a later call unless the client expects it.
+        // MinIO closes the connection of a PUT that it refuses unread, which fails a later call unless the client
+        // expects it.
         Map<String, List<String>> headers = ifNoneMatch == null ? Map.of() : Map.of("Connection", List.of("close"));
         return runCall(key, client -> {
             try {
@@ -128,7 +146,8 @@ final class S3Archive implements Archive {
                         request -> request.bucket(bucket.name())
                                 .key(prefix + key)
                                 .ifNoneMatch(ifNoneMatch)
-                                .overrideConfiguration(configuration -> configuration.apiCallTimeout(timeout).headers(headers)),
+                                .overrideConfiguration(configuration ->
+                                        configuration.apiCallTimeout(timeout).headers(headers)),
                         RequestBody.fromContentProvider(
                                 content.streams()::get, content.size(), "application/octet-stream"));
                 return true;
@@ -146,15 +165,20 @@ final class S3Archive implements Archive {
         return runCall(key, client -> {
             try {
                 return client.getObject(
-                        request -> request.bucket(bucket.name()).key(prefix + key).range(range), (response, body) -> {
+                        request ->
+                                request.bucket(bucket.name()).key(prefix + key).range(range),
+                        (response, body) -> {
                             if (response.contentRange() == null && objectOffset > 0) {
                                 body.abort();
-                                throw NonRetryableException.builder().message("the store ignored the range " + range).build();
+                                throw NonRetryableException.builder()
+                                        .message("the store ignored the range " + range)
+                                        .build();
                             }
                             try {
                                 return body.readNBytes(target, offset, length) == length;
                             } catch (IOException e) {
-                                // The connection ended before the stated length. The client retries only this exception.
+                                // The connection ended before the stated length. The client retries only this
+                                // exception.
                                 throw RetryableException.create("the body of the range " + range + " is incomplete", e);
                             }
                         });

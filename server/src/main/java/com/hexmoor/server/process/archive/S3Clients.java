@@ -1,5 +1,4 @@
 package com.hexmoor.server.process.archive;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 import com.hexmoor.server.config.ArchiveUrl;
 import java.time.Duration;
@@ -7,6 +6,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
@@ -14,6 +14,7 @@ import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Configures the S3 client from the archive's URL, the environment and the profile files, and from nothing else. */
 final class S3Clients {
@@ -37,7 +38,11 @@ final class S3Clients {
                         ProfileCredentialsProvider.builder()
                                 .profileFile(ProfileFileSupplier.defaultSupplier())
                                 .build()))
-                .overrideConfiguration(configuration -> configuration.retryStrategy(retries -> retries.retryOnException(S3Clients::isWriteConflict)))
+                .overrideConfiguration(configuration ->
+                        configuration.retryStrategy(retries -> retries.retryOnException(S3Clients::isWriteConflict)))
+                // Readers verify the content. The client would report a damaged object as an outage, which nothing
+                // repairs.
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .region(selectRegion(bucket))
                 .endpointOverride(bucket.endpoint())
                 // Other stores than Amazon's rarely have a DNS name for each bucket.
@@ -47,7 +52,8 @@ final class S3Clients {
 
     /** Amazon S3 refuses one of two concurrent conditional writes in this way, and the client does not retry it by default. */
     private static boolean isWriteConflict(Throwable failure) {
-        return failure instanceof S3Exception refusal && "ConditionalRequestConflict".equals(refusal.awsErrorDetails().errorCode());
+        return failure instanceof S3Exception refusal
+                && "ConditionalRequestConflict".equals(refusal.awsErrorDetails().errorCode());
     }
 
     private static Region selectRegion(ArchiveUrl.Bucket bucket) {

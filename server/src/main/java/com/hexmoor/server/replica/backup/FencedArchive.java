@@ -1,4 +1,5 @@
 package com.hexmoor.server.replica.backup;
+
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -53,6 +54,11 @@ public final class FencedArchive implements Archive {
     }
 
     @Override
+    public void readPieces(String key, PieceConsumer consumer) {
+        archive.readPieces(key, consumer);
+    }
+
+    @Override
     public byte[] readAll(String key) {
         return archive.readAll(key);
     }
@@ -71,8 +77,11 @@ public final class FencedArchive implements Archive {
         ArchivedState state = isVerified ? null : ArchivedState.readIfIntact(archive);
         if (state != null) {
             if (state.logId() != logId) {
-                throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, key, new IllegalStateException(
-                        "the archive has logId=%d, but the sequencers have reported %d".formatted(state.logId(), logId)));
+                throw new ArchiveException(
+                        ArchiveException.Kind.UNAVAILABLE,
+                        key,
+                        new IllegalStateException("the archive has logId=%d, but the sequencers have reported %d"
+                                .formatted(state.logId(), logId)));
             }
             isVerified = true;
         }

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveReceipts {
     public static final String RECEIPT_SUFFIX = ".receipt";
 
-    private static final int OBJECT_READ_BYTES = 1 << 20;
-    private static final int FILE_READ_BYTES = 128 << 10;
-
     public enum State {
         /** No second node has confirmed an object yet. */
         PENDING,
@@ -42,8 +39,21 @@ public final class ArchiveReceipts {
 
     private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {}
 
-    private interface RangeReader {
-        void readFully(long offset, byte[] target, int length);
+    private static final class Hasher implements Archive.PieceConsumer {
+        private final CRC32C high = new CRC32C();
+        private final CRC32 low = new CRC32();
+        private long size;
+
+        @Override
+        public void acceptPiece(long objectOffset, byte[] piece, int length) {
+            high.update(piece, 0, length);
+            low.update(piece, 0, length);
+            size += length;
+        }
+
+        Hash getHash() {
+            return new Hash(size, high.getValue() << Integer.SIZE | low.getValue());
+        }
     }
 
     private final Archive archive;
@@ -146,30 +156,29 @@ public final class ArchiveReceipts {
                         .writeBoolean(receipt.isConfirmed));
     }
 
-    private Hash hashObject(String key) {
-        return computeHash(
-                archive.getSize(key),
-                OBJECT_READ_BYTES,
-                (offset, target, length) -> archive.read(key, offset, target, 0, length));
+    /** Returns null if the object is missing. */
+    private @Nullable Hash hashObject(String key) {
+        var hasher = new Hasher();
+        try {
+            archive.readPieces(key, hasher);
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                return null;
+            }
+            throw failure;
+        }
+        return hasher.getHash();
     }
 
     private static Hash hashFile(String key, DiskFile file) {
-        return computeHash(
-                file.getSize(),
-                FILE_READ_BYTES,
-                (offset, target, length) -> ChecksummedBlock.readFully(file, key, offset, target, length));
-    }
-
-    private static Hash computeHash(long size, int readBytes, RangeReader reader) {
-        var high = new CRC32C();
-        var low = new CRC32();
-        var buffer = new byte[Math.clamp(size, 0, readBytes)];
-        for (long offset = 0; offset < size; offset += buffer.length) {
-            int length = (int) Math.min(buffer.length, size - offset);
-            reader.readFully(offset, buffer, length);
-            high.update(buffer, 0, length);
-            low.update(buffer, 0, length);
+        var hasher = new Hasher();
+        long size = file.getSize();
+        var piece = new byte[Math.clamp(size, 0, Archive.MAX_PIECE_BYTES)];
+        for (long offset = 0; offset < size; offset += piece.length) {
+            int length = (int) Math.min(piece.length, size - offset);
+            ChecksummedBlock.readFully(file, key, offset, piece, length);
+            hasher.acceptPiece(offset, piece, length);
         }
-        return new Hash(size, high.getValue() << Integer.SIZE | low.getValue());
+        return hasher.getHash();
     }
 }

@@ -38,6 +38,11 @@ public final class RestoredArchive implements Archive {
     }
 
     @Override
+    public void readPieces(String key, PieceConsumer consumer) {
+        selectArchive(key).readPieces(key, consumer);
+    }
+
+    @Override
     public byte[] readAll(String key) {
         return selectArchive(key).readAll(key);
     }

@@ -5,7 +5,6 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;

@@ -6,11 +6,9 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.history.SealedFileServer.FileKind;
 import com.hexmoor.server.storage.history.SealedFileServer.Status;
 import com.hexmoor.server.wire.MessageType;
@@ -213,11 +211,8 @@ final class SealedFileFetcher {
         }
 
         private boolean downloadCopy(Archive archive, String key) {
-            try (DiskFile object = ArchiveCache.openSequential(archive, key)) {
-                var piece = new byte[Math.clamp(object.getSize(), 1, SealedFileServer.MAX_PIECE_BYTES)];
-                for (long offset = 0; offset <= object.getSize(); offset += piece.length) {
-                    writePiece(offset, piece, object.read(offset, piece, 0, piece.length));
-                }
+            try {
+                archive.readPieces(key, SealedFileFetcher.this::writePiece);
             } catch (ArchiveException failure) {
                 if (failure.getKind() == ArchiveException.Kind.MISSING) {
                     return false;

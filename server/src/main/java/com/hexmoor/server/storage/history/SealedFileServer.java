@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends pieces of a replica's immutable files to the {@link SealedFileFetcher} of a sibling. */
 final class SealedFileServer {
-    static final int MAX_PIECE_BYTES = 256 << 10;
+    private static final int MAX_PIECE_BYTES = 256 << 10;
     private static final int MAX_RUNNING_READS = 8;
 
     enum FileKind {

@@ -1,13 +1,4 @@
 package com.hexmoor.server.process.archive;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,12 +12,21 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.S3Server;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,9 @@ class ArchiveTest {
             for (int round = 0; round < 10; round++) {
                 String key = "races/" + round;
                 var content = ArchiveContent.of(new byte[round % 2 == 0 ? 8 : 1 << 20]);
-                assertThat(IntStream.range(0, 8).boxed().gather(Gatherers.mapConcurrent(8, _ -> archive.create(key, content))))
+                assertThat(IntStream.range(0, 8)
+                                .boxed()
+                                .gather(Gatherers.mapConcurrent(8, _ -> archive.create(key, content))))
                         .containsOnlyOnce(true);
             }
 
@@ -94,7 +96,8 @@ class ArchiveTest {
         server.createContext("/", exchange -> replies.remove().handle(exchange));
         server.start();
         try {
-            Archive archive = Archives.openRoot("s3://archive?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+            Archive archive = Archives.openRoot("s3://archive?endpoint=http://127.0.0.1:"
+                    + server.getAddress().getPort());
             var target = new byte[2];
 
             assertThat(archive.create("key", ONE_BYTE)).isFalse();
@@ -108,7 +111,8 @@ class ArchiveTest {
 
     @Test
     void refusesADirectoryBucket() {
-        assertThatThrownBy(() -> Archives.openRoot("s3://archive--use1-az4--x-s3")).hasMessageContaining("general purpose");
+        assertThatThrownBy(() -> Archives.openRoot("s3://archive--use1-az4--x-s3"))
+                .hasMessageContaining("general purpose");
     }
 
     @Test
@@ -136,7 +140,8 @@ class ArchiveTest {
                 .hasMessageNotContaining("secret");
     }
 
-    private static void sendReply(HttpExchange exchange, int status, String body, int missingByteCount) throws IOException {
+    private static void sendReply(HttpExchange exchange, int status, String body, int missingByteCount)
+            throws IOException {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
             if (status == 206) {

@@ -48,8 +48,12 @@ final class ArchivingReplicas {
 
     void startReplica(int replica) {
         machines.get(replica).start(runtime -> {
-            var history =
-                    new History(runtime, "history", 0, runtime.getMemoryBytes(), runtime.getArchive() == null ? null : openArchive());
+            var history = new History(
+                    runtime,
+                    "history",
+                    0,
+                    runtime.getMemoryBytes(),
+                    runtime.getArchive() == null ? null : openArchive());
             histories[replica] = history;
             history.retainAfter(Long.MAX_VALUE);
             var maintenance = new HistoryMaintenance(

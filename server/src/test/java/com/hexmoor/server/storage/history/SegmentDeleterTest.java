@@ -1,28 +1,31 @@
 package com.hexmoor.server.storage.history;
-import java.util.ArrayList;
-import com.hexmoor.protocol.codec.ByteWriter;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.hexmoor.server.wire.LogCursor;
-import java.util.function.LongUnaryOperator;
-import java.util.Map;
-import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.runtime.NodeRuntime;
-import java.util.Objects;
-import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.simulation.ScriptedNode;
-import com.hexmoor.server.config.Settings;
-import com.hexmoor.server.simulation.SimulatedCluster;
-import org.junit.jupiter.api.Test;
-import com.hexmoor.server.config.Topology;
-import java.util.UUID;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.simulation.ScriptedNode;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class SegmentDeleterTest {
-    private static final List<String> LEDGERS = IntStream.range(0, 20).mapToObj(index -> "XA" + (char) ('A' + index)).toList();
+    private static final List<String> LEDGERS = IntStream.range(0, 20)
+            .mapToObj(index -> "XA" + (char) ('A' + index))
+            .toList();
     private static final long MAX_LOCAL_BYTES = 200_000;
 
     private final List<History> histories = new ArrayList<>();
@@ -31,8 +34,14 @@ class SegmentDeleterTest {
     @Test
     void historiesOfSimilarSizeDeleteTenSegmentsASecond() {
         var settings = new Settings(Map.of(
-                "archive_url", "file:/archive", "history_segment_bytes", "4096", "history_local_bytes", Long.toString(MAX_LOCAL_BYTES)));
-        var cluster = new SimulatedCluster(1, new Topology(LEDGERS, 1, 1, 0).createCluster(new UUID(0, 1), "", settings));
+                "archive_url",
+                "file:/archive",
+                "history_segment_bytes",
+                "4096",
+                "history_local_bytes",
+                Long.toString(MAX_LOCAL_BYTES)));
+        var cluster =
+                new SimulatedCluster(1, new Topology(LEDGERS, 1, 1, 0).createCluster(new UUID(0, 1), "", settings));
         List<NodeConfig> nodes = cluster.getConfig().findReplicas(0);
         nodes.forEach(node -> cluster.getMachine(node.index()).start(this::createNode));
         cluster.getScheduler().runFor(60 * SECOND);
@@ -54,12 +63,22 @@ class SegmentDeleterTest {
             // Histories of equal size would all delete at once.
             appendRecords(history, new byte[100 + ledger]);
             var maintenance = new HistoryMaintenance(
-                    runtime, ledger, history, null, volume, new PeerLinks(runtime), (_, _, file) -> file.appendRootBlock(new ByteWriter()));
+                    runtime,
+                    ledger,
+                    history,
+                    null,
+                    volume,
+                    new PeerLinks(runtime),
+                    (_, _, file) -> file.appendRootBlock(new ByteWriter()));
             dutyCycles.add(nowNanos -> maintenance.doWork(nowNanos, history.getEndPosition()));
             dutyCycles.add(nowNanos -> history.doWork(nowNanos, history.getEndPosition()));
         }
         return new ScriptedNode(
-                (_, _) -> {}, nowNanos -> dutyCycles.stream().mapToLong(cycle -> cycle.applyAsLong(nowNanos)).min().orElseThrow());
+                (_, _) -> {},
+                nowNanos -> dutyCycles.stream()
+                        .mapToLong(cycle -> cycle.applyAsLong(nowNanos))
+                        .min()
+                        .orElseThrow());
     }
 
     private static void appendRecords(History history, byte[] payload) {
