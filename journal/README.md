@@ -49,6 +49,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [statements-and-scans](statements-and-scans.md) | Answering queries off the execution path |
 | [replica-recovery](replica-recovery.md) | Recovery by replaying histories |
 | [snapshots](snapshots.md) | Rebuilding a replica from its siblings' files |
+| [backfill](backfill.md) | Keeping local copies of archived files through a snapshot |
+| [s3-client](s3-client.md) | Refused conditional writes, and the client read against its documentation |
 | [restore](restore.md) | Restoring a cluster from its archive |
 
 ## Gateways and clients
