@@ -7,6 +7,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -114,6 +115,27 @@ class BackfillTest {
         assertThat(intact)
                 .hasSizeGreaterThan(20)
                 .allSatisfy((key, bytes) -> assertThat(objects.get(key)).isEqualTo(bytes));
+    }
+
+    @Test
+    void moveKeepsItsSourceUntilTheTargetHasEveryFile() {
+        commitPayments(3000);
+        SimulatedMachine source = cluster.getMachine("ledger-usd-0");
+        SimulatedMachine target = cluster.getMachine("ledger-eur-0");
+        List<String> expectedNames = listSealedFiles(source);
+        getArchive().setCallNanos(SECOND / 4);
+
+        new Reconfiguration(cluster.context, cluster.workload, 1)
+                .changeLayout(
+                        layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.context.requireProgress(
+                "the move ends",
+                120 * SECOND,
+                () -> source.getStatus().replicas().isEmpty(),
+                () -> "");
+
+        assertThat(readMetric(target, "snapshots_total")).isOne();
+        assertThat(listSealedFiles(target)).containsAll(expectedNames);
     }
 
     private void commitPayments(int paymentCount) {

@@ -92,7 +92,7 @@ class ArchiveTest {
         replies.add(exchange -> sendReply(exchange, 206, "b", 1));
         replies.add(exchange -> sendReply(exchange, 206, "bc", 0));
         replies.add(exchange -> sendReply(exchange, 200, "abc", 0));
-        var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> replies.remove().handle(exchange));
         server.start();
         try {
