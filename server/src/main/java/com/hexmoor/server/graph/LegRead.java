@@ -34,12 +34,24 @@ public final class LegRead {
         return Outcome.getCode((int) read);
     }
 
+    /** Returns the smaller of two passing reads, or the other one if either is PASSED. */
+    public static long selectTighter(long first, long second) {
+        // This rotation makes PASSED the largest value, without a branch.
+        long mask = (1L << (MARGIN_BITS + CODE_BITS)) - 1;
+        return (Math.min((int) ((first - 1) & mask), (int) ((second - 1) & mask)) + 1) & mask;
+    }
+
+    /** Returns the read of a check that passes by unsignedMargin. */
+    public static long encodeMargin(long unsignedMargin) {
+        return saturate(unsignedMargin) << CODE_BITS;
+    }
+
     /** Checks that a balance in [low, high] lies in [minimum, maximum]; an empty interval always fails. */
     public static long evaluate(long low, long high, long minimum, long maximum, int code) {
         if (low >= minimum && high <= maximum) {
             // The mask gives PASSED if there is no minimum; a branch between debits and credits is unpredictable.
             // Only the lowest set bit of Long.MIN_VALUE is the sign bit.
-            return saturate(low - minimum) << CODE_BITS & ~(Long.lowestOneBit(minimum) >> 63);
+            return encodeMargin(low - minimum) & ~(Long.lowestOneBit(minimum) >> 63);
         }
         if (high < minimum) {
             return -saturate(minimum - high) << CODE_BITS | code;

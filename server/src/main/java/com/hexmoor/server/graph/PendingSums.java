@@ -125,7 +125,7 @@ public final class PendingSums extends Padded {
             return queue.evaluate(minimum, maximum, code);
         }
         long high = balance - records[tag * STRIDE + DEBITS];
-        long low = balance - records[tag * STRIDE + CREDITS];
+        long low = getLowestBalance(tag, balance);
         if (pool.exactOnly && low != high) {
             return LegRead.UNSETTLED;
         }
@@ -144,9 +144,24 @@ public final class PendingSums extends Padded {
                 return entryHandle;
             }
         }
+        return addUnorderedLeg(tag, amount);
+    }
+
+    /** Returns whether the sums alone give the bounds of the account with tag, and can take another leg. */
+    public boolean acceptsUnorderedLeg(int tag) {
+        return records[tag * STRIDE + STATE] < (pool.exactOnly ? 1 : MAX_UNORDERED_COUNT);
+    }
+
+    /** Returns the lower bound of an account that has no queue; balance is the store's. */
+    public long getLowestBalance(int tag, long balance) {
+        return balance - records[tag * STRIDE + CREDITS];
+    }
+
+    /** Like {@link #addPassedLeg}, given {@link #acceptsUnorderedLeg} and {@link #isSummable}. */
+    public int addUnorderedLeg(int tag, long amount) {
         int offset = tag * STRIDE;
         records[offset + (int) (amount >>> 63)] += amount;
-        records[offset + STATE] = state + 1;
+        records[offset + STATE]++;
         return ~tag;
     }
 
@@ -261,7 +276,7 @@ public final class PendingSums extends Padded {
     }
 
     /** Returns whether amount adds exactly 1 to the width of a {@link Bounds}. */
-    private static boolean isSummable(long amount) {
+    public static boolean isSummable(long amount) {
         return (Math.abs(amount) - 1 & -Bounds.WIDTH_UNIT) == 0;
     }
 }

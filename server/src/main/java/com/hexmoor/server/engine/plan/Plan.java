@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.plan;
+import com.hexmoor.server.graph.PendingSums;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
@@ -34,6 +35,7 @@ public final class Plan extends Padded {
     private static final int ID_RANK_SHIFT = 20;
     private static final int EXPIRED_FLAG = 1 << 28;
     private static final int OPEN_FLAG = 1 << 29;
+    private static final int ORDINARY_FLAG = 1 << 30;
 
     PlanInput input = new PlanInput();
 
@@ -125,6 +127,11 @@ public final class Plan extends Padded {
 
     boolean isExpired(int operation) {
         return (descriptors[operation] & EXPIRED_FLAG) != 0;
+    }
+
+    /** Returns whether the operation's checks are legs on distinct accounts, with amounts that {@link PendingSums} can hold. */
+    boolean hasOrdinaryLegs(int operation) {
+        return (descriptors[operation] & ORDINARY_FLAG) != 0;
     }
 
     boolean isOpen(int operation) {
@@ -226,6 +233,11 @@ public final class Plan extends Padded {
                 case CREATE_LEDGER -> planCreation(checkCount);
             };
             checkStarts[operation + 1] = checkCount;
+            boolean isOrdinary = true;
+            for (int check = checkStarts[operation]; check < checkCount; check++) {
+                isOrdinary &= checks.getKind(check) == PlanChecks.LEG && PendingSums.isSummable(checks.amounts[check]);
+            }
+            descriptors[operation] |= isOrdinary ? ORDINARY_FLAG : 0;
         }
         return true;
     }

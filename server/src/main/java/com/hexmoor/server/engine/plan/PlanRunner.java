@@ -20,6 +20,10 @@ public final class PlanRunner extends Padded {
     private long rangeFirst;
     private long rangeLast;
 
+    // The plan's commits that the recorder has not yet counted.
+    private long committedHash;
+    private int committedCount;
+
     public PlanRunner(
             Accounts accounts, DependencyGraph graph, Decider decider, OutcomeRecorder recorder, History history) {
         this.accounts = accounts;
@@ -38,18 +42,14 @@ public final class PlanRunner extends Padded {
     /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan) {
         accounts.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
-        long committedHash = 0;
-        int committedCount = 0;
+        committedHash = 0;
+        committedCount = 0;
         for (int operation = 0; operation < plan.operationCount; operation++) {
-            long combinedReads = evaluateChecks(plan, operation);
-            if (combinedReads < 0 || plan.routes[operation] == Plan.GENERAL) {
-                runGeneralOperation(plan, operation);
-            } else if (plan.routes[operation] == Plan.DIRECT) {
-                commitOperation(plan, operation);
-                committedHash += OutcomeHash.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED);
-                committedCount++;
-            } else {
-                addPassedOperation(plan, operation);
+            if (!plan.hasOnlyTransfers) {
+                prepareAmidAdministration(plan, operation);
+            }
+            if (!tryRunOrdinaryOperation(plan, operation)) {
+                runOperation(plan, operation);
             }
         }
         publishRange(plan);
@@ -57,11 +57,43 @@ public final class PlanRunner extends Padded {
         graph.drain();
     }
 
+    private boolean tryRunOrdinaryOperation(Plan plan, int operation) {
+        if (plan.routes[operation] == Plan.GENERAL || !plan.hasOrdinaryLegs(operation)) {
+            return false;
+        }
+        PlanChecks checks = plan.checks;
+        int start = plan.getCheckStart(operation);
+        int limit = plan.getCheckLimit(operation);
+        long tightestRead = accounts.tryAddLegs(checks, start, limit);
+        if (tightestRead < 0) {
+            return false;
+        }
+        if (plan.routes[operation] == Plan.DIRECT) {
+            recordCommit(plan, operation);
+        } else {
+            addPassedOperation(plan, operation, tightestRead);
+            for (int check = start; check < limit; check++) {
+                graph.addPassedCheck(
+                        checks.getRank(check), accounts.addToPendingSums(checks, check), checks.amounts[check]);
+            }
+        }
+        return true;
+    }
+
+    private void runOperation(Plan plan, int operation) {
+        if (evaluateChecks(plan, operation) < 0 || plan.routes[operation] == Plan.GENERAL) {
+            runGeneralOperation(plan, operation);
+        } else if (plan.routes[operation] == Plan.DIRECT) {
+            applyChecks(plan, operation);
+            recordCommit(plan, operation);
+        } else {
+            addPassedOperation(plan, operation, plan.findTightestRead(operation));
+            addPassedChecks(plan, operation);
+        }
+    }
+
     /** Returns a negative value if a check fails or is unsettled. */
     private long evaluateChecks(Plan plan, int operation) {
-        if (!plan.hasOnlyTransfers) {
-            prepareAmidAdministration(plan, operation);
-        }
         long combinedReads = 0;
         for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
             combinedReads |= accounts.evaluate(plan.checks, check);
@@ -80,12 +112,13 @@ public final class PlanRunner extends Padded {
         }
     }
 
-    private void commitOperation(Plan plan, int operation) {
-        applyChecks(plan, operation);
+    private void recordCommit(Plan plan, int operation) {
         if (!plan.input.inHistory) {
             history.setOutcome(plan.getHistorySlot(operation), Outcome.COMMITTED);
         }
         long position = plan.getPosition(operation);
+        committedHash += OutcomeHash.hashOutcome(position, Outcome.COMMITTED);
+        committedCount++;
         if (plan.isMultiLedger(operation)) {
             recorder.results.addOutcome(position, Outcome.COMMITTED, 0, 0);
         } else {
@@ -112,7 +145,7 @@ public final class PlanRunner extends Padded {
     }
 
     /** Adds an operation that has passed here and waits only for other ledgers. */
-    private void addPassedOperation(Plan plan, int operation) {
+    private void addPassedOperation(Plan plan, int operation, long tightestRead) {
         long position = plan.getPosition(operation);
         graph.addPassedOperation(
                 position,
@@ -121,12 +154,15 @@ public final class PlanRunner extends Padded {
                 plan.getIdRank(operation),
                 plan.packedParticipants[operation],
                 plan.getHistorySlot(operation));
+        recorder.results.addPassed(position, plan.getIdRank(operation), tightestRead);
+    }
+
+    private void addPassedChecks(Plan plan, int operation) {
         PlanChecks checks = plan.checks;
         for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
-            accounts.addPassedCheck(checks, check, position);
+            accounts.addPassedCheck(checks, check, plan.getPosition(operation));
             graph.addPassedCheck(checks.getRank(check), checks.handles[check], checks.amounts[check]);
         }
-        recorder.results.addPassed(position, plan.getIdRank(operation), plan.findTightestRead(operation));
     }
 
     private void runGeneralOperation(Plan plan, int operation) {

@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.rules;
+import com.hexmoor.server.graph.LegRead;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
@@ -9,9 +10,25 @@ import com.hexmoor.server.runtime.Padded;
  * the code with which the operation fails otherwise. An instance is scratch space for one thread.
  */
 public final class BalanceCheck extends Padded {
+    /** Sums of a few values below this magnitude cannot overflow. */
+    private static final int ORDINARY_BALANCE_BITS = 61;
+
     public long minimum;
     public long maximum;
     public int code;
+
+    /**
+     * Returns the read of a leg on an open account if it passes far from any overflow, and otherwise UNSETTLED. The amount
+     * and the account's undecided amounts must be small enough for {@link com.hexmoor.server.graph.PendingSums}.
+     */
+    public static long evaluateOrdinaryLeg(long lowestBalance, long overdraftLimit, long amount) {
+        long debitMask = amount >> 63;
+        long newBalance = lowestBalance + amount;
+        boolean isOrdinary = (lowestBalance + (1L << ORDINARY_BALANCE_BITS)) >>> (ORDINARY_BALANCE_BITS + 1) == 0;
+        return isOrdinary && (newBalance & debitMask) >= -overdraftLimit
+                ? LegRead.encodeMargin(newBalance + overdraftLimit) & debitMask
+                : LegRead.UNSETTLED;
+    }
 
     /** Sets the check of a leg whose net amount is amount. */
     public BalanceCheck setForLeg(long overdraftLimit, int state, long amount) {

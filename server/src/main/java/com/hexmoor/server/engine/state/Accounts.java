@@ -106,6 +106,35 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         prefetchSum = sum;
     }
 
+    /**
+     * The shortcut for nearly all transfers. If the ordinary legs in [start, limit) clearly pass on accounts that have no queue,
+     * adds them to the table, and returns the smallest of their reads. Otherwise changes no balance, and returns UNSETTLED.
+     */
+    public long tryAddLegs(PlanChecks checks, int start, int limit) {
+        long tightestRead = LegRead.PASSED;
+        for (int check = start; check < limit; check++) {
+            long read = tryAddLeg(checks.accounts[check], checks.slots[check], checks.amounts[check]);
+            if (read < 0) {
+                subtractLegs(checks, start, check);
+                return LegRead.UNSETTLED;
+            }
+            tightestRead = LegRead.selectTighter(tightestRead, read);
+        }
+        return tightestRead;
+    }
+
+    /** Makes a leg that {@link #tryAddLegs} has added undecided, and returns its handle. */
+    public int addToPendingSums(PlanChecks checks, int check) {
+        long slot = checks.slots[check];
+        // Adding the leg has dropped a stale tag.
+        int tag = table.getTag(slot);
+        if (tag == 0) {
+            tag = sums.createTag(checks.accounts[check]);
+            table.setTag(slot, tag);
+        }
+        return sums.addUnorderedLeg(tag, checks.amounts[check]);
+    }
+
     /** Sets and returns check's read as of the last executed operation. Changes no account. */
     public long evaluate(PlanChecks checks, int check) {
         long slot = checks.slots[check];
@@ -245,6 +274,28 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     public void bindUpdate(long account, int newState, Entry entry) {
         rule.setForUpdate(getState(account), newState);
         entry.setCheck(rule.code, rule.minimum, rule.maximum);
+    }
+
+    private long tryAddLeg(long account, long slot, long amount) {
+        if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
+            return LegRead.UNSETTLED;
+        }
+        int tag = getTag(account, slot);
+        if (!sums.acceptsUnorderedLeg(tag)) {
+            return LegRead.UNSETTLED;
+        }
+        long read = BalanceCheck.evaluateOrdinaryLeg(
+                sums.getLowestBalance(tag, table.getBalance(slot)), table.getOverdraftLimit(slot), amount);
+        if (read >= 0) {
+            table.addToBalanceAndSetTag(slot, amount, tag);
+        }
+        return read;
+    }
+
+    private void subtractLegs(PlanChecks checks, int start, int limit) {
+        for (int check = start; check < limit; check++) {
+            table.addToBalance(checks.slots[check], -checks.amounts[check]);
+        }
     }
 
     private long evaluateUncommon(PlanChecks checks, int check) {
