@@ -72,20 +72,14 @@ public final class ByteReader {
     }
 
     public long readVarint() {
-        // Up to eight bytes are decoded without branching on the length, which is random for accounts and amounts.
-        if (offset <= bytes.length - Long.BYTES) {
-            long word = Bytes.getLong(bytes, offset);
-            long lastBytes = ~word & 0x8080808080808080L;
-            int end = offset + (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
-            if (lastBytes != 0 && end <= limit) {
-                offset = end;
-                word &= (lastBytes ^ (lastBytes - 1)) & 0x7F7F7F7F7F7F7F7FL;
-                word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
-                word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
-                return (word & 0x0FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
-            }
+        long word = Varints.loadWord(bytes, offset);
+        long lastBytes = Varints.markLastBytes(word);
+        int end = offset + Varints.countBytes(lastBytes);
+        if (lastBytes == 0 || end > limit) {
+            return readShortVarint();
         }
-        return readShortVarint();
+        offset = end;
+        return Varints.joinBytes(word, lastBytes);
     }
 
     /** Like {@link #readVarint}, but faster for a value that nearly always has the same length, because its branches are predicted. */
@@ -103,8 +97,7 @@ public final class ByteReader {
     }
 
     public long readSignedVarint() {
-        long value = readVarint();
-        return (value >>> 1) ^ -(value & 1);
+        return Varints.undoZigzag(readVarint());
     }
 
     /** Reads a varint that must be in [0, Integer.MAX_VALUE]. */

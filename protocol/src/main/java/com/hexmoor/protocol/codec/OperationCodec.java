@@ -17,12 +17,12 @@ public final class OperationCodec {
     /** An upper bound on the encoded size of any operation. */
     public static final int MAX_ENCODED_BYTES = 2560;
 
-    private static final int TAG_TRANSFER = OperationKind.TRANSFER.getTag();
-    private static final int TAG_PAIR = 5;
-    private static final int CONDITION_COUNT_MASK = 0x1F;
-    private static final int HAS_EXPIRY = 0x20;
+    public static final int TAG_TRANSFER = OperationKind.TRANSFER.getTag();
+    public static final int TAG_PAIR = 5;
+    public static final int CONDITION_COUNT_MASK = 0x1F;
+    public static final int HAS_EXPIRY = 0x20;
     private static final int HAS_REFERENCE = 0x40;
-    private static final int NEGATES_PREVIOUS = 0x80;
+    public static final int NEGATES_PREVIOUS = 0x80;
 
     private OperationCodec() {}
 
@@ -79,7 +79,11 @@ public final class OperationCodec {
 
     /** Returns the counts of an operation's participants, legs and conditions, packed into an int. */
     public static int getShape(Operation operation) {
-        return operation.participantCount | operation.legCount << 6 | operation.conditionCount << 13;
+        return packShape(operation.participantCount, operation.legCount, operation.conditionCount);
+    }
+
+    public static int packShape(int participantCount, int legCount, int conditionCount) {
+        return participantCount | legCount << 6 | conditionCount << 13;
     }
 
     public static int getParticipantCount(int shape) {

@@ -13,8 +13,8 @@ public final class Decision extends ReadSet {
     /** The result of {@link #packParticipants} for too many or too high ledgers. */
     public static final long NOT_PACKED = -1;
 
-    private static final int PACKED_LEDGER_BITS = 12;
-    private static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
+    public static final int PACKED_LEDGER_BITS = 12;
+    public static final int MAX_PACKED_PARTICIPANTS = Long.SIZE / PACKED_LEDGER_BITS;
 
     /** 0 while the decision is in the pool. */
     public long position;

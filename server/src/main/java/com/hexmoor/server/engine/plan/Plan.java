@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.plan;
+import java.util.Arrays;
 import com.hexmoor.server.graph.PendingSums;
 
 import com.hexmoor.protocol.codec.ByteReader;
@@ -33,9 +34,9 @@ public final class Plan extends Padded {
 
     // An operation's descriptor is its shape below these.
     private static final int ID_RANK_SHIFT = 20;
-    private static final int EXPIRED_FLAG = 1 << 28;
-    private static final int OPEN_FLAG = 1 << 29;
-    private static final int ORDINARY_FLAG = 1 << 30;
+    static final int EXPIRED_FLAG = 1 << 28;
+    static final int OPEN_FLAG = 1 << 29;
+    static final int ORDINARY_FLAG = 1 << 30;
 
     PlanInput input = new PlanInput();
 
@@ -45,7 +46,7 @@ public final class Plan extends Padded {
 
     PlanChecks checks = new PlanChecks(1);
 
-    /** Keeps the  prefetching loads from being optimized away. */
+    /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
     // The ids to claim.
@@ -69,9 +70,8 @@ public final class Plan extends Padded {
     long[] packedParticipants = {};
 
     final int ledger;
-    private final String ledgerCode;
+    final PlanDecoder decoder;
     private final IdKeys idKeys;
-    private final Operation decoded = new Operation();
     private int[] descriptors = {};
 
     /** An operation's checks are those from its element of this array to the next. */
@@ -80,8 +80,8 @@ public final class Plan extends Padded {
     public Plan(int ledger, String ledgerCode, IdKeys idKeys) {
 
         this.ledger = ledger;
-        this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
+        decoder = new PlanDecoder(this, ledgerCode);
     }
 
     long getPosition(int operation) {
@@ -129,7 +129,7 @@ public final class Plan extends Padded {
         return (descriptors[operation] & EXPIRED_FLAG) != 0;
     }
 
-    /** Returns whether the operation's checks are legs on distinct accounts, with amounts that {@link PendingSums} can hold. */
+    /** See {@link OrdinaryTransfers}. */
     boolean hasOrdinaryLegs(int operation) {
         return (descriptors[operation] & ORDINARY_FLAG) != 0;
     }
@@ -172,16 +172,45 @@ public final class Plan extends Padded {
                 + CacheLines.load(input.positions, firstIndex, firstIndex + operationCount);
     }
 
-    void decode(PlanInput newInput, int newFirstIndex, int count) {
+    /** Prepares for {@link PlanDecoder}. */
+    void reset(PlanInput newInput, int newFirstIndex, int count) {
         input = newInput;
         firstIndex = newFirstIndex;
         operationCount = count;
+        hasOnlyTransfers = true;
         if (count > routes.length) {
             growOperations(count);
         }
-        while (!tryDecode()) {
-            checks = new PlanChecks(2 * checks.accounts.length);
+        Arrays.fill(isRepeat, 0, count, false);
+        Arrays.fill(isPending, 0, count, false);
+    }
+
+    void reserveChecks(int checkCount) {
+        if (checkCount > checks.accounts.length) {
+            checks = checks.copyWithCapacity(Math.max(checkCount, 2 * checks.accounts.length));
         }
+    }
+
+    int getExpiryFlag(int operation, long expiresAtMicros) {
+        return input.timesMillis[firstIndex + operation] * 1000 >= expiresAtMicros ? EXPIRED_FLAG : 0;
+    }
+
+    void setId(int operation, long space, long high, long low) {
+        idHashes[operation] = idKeys.hashKey(space, high, low);
+        idFields[ID_FIELD_COUNT * operation] = space;
+        idFields[ID_FIELD_COUNT * operation + 1] = high;
+        idFields[ID_FIELD_COUNT * operation + 2] = low;
+    }
+
+    /** Completes the decoding of an operation, whose checks end before checkLimit. A known outcome overrides route. */
+    void describeOperation(int operation, int shape, int idRank, int flags, byte route, int checkLimit) {
+        int knownOutcome = getKnownOutcome(operation);
+        // A replayed record has no slot, so only the general decision can store its outcome.
+        byte knownRoute = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
+        boolean isRecord = knownOutcome != Outcome.UNDECIDED || input.inHistory;
+        routes[operation] = (flags & EXPIRED_FLAG) != 0 ? GENERAL : isRecord ? knownRoute : route;
+        descriptors[operation] = shape | idRank << ID_RANK_SHIFT | flags;
+        checkStarts[operation + 1] = checkLimit;
     }
 
     void writeRecords(History history) {
@@ -204,120 +233,4 @@ public final class Plan extends Padded {
         checkStarts = new int[capacity + 1];
     }
 
-    /** Returns false if the checks might not fit . */
-    private boolean tryDecode() {
-        hasOnlyTransfers = true;
-
-        var reader = new ByteReader(input.bytes);
-        int checkCount = 0;
-        for (int operation = 0; operation < operationCount; operation++) {
-            long principal = wrapPayload(operation, reader).readShortVarint();
-            OperationCodec.decode(reader, decoded);
-            if (checkCount + decoded.legCount + decoded.conditionCount >= checks.accounts.length) {
-                return false;
-            }
-            long idSpace = IdKeys.getSpace(principal, decoded);
-            long idLow = IdKeys.getLow(decoded);
-            long idHash = idKeys.hashKey(idSpace, decoded.idHigh, idLow);
-
-            idHashes[operation] = idHash;
-            idFields[ID_FIELD_COUNT * operation] = idSpace;
-            idFields[ID_FIELD_COUNT * operation + 1] = decoded.idHigh;
-            idFields[ID_FIELD_COUNT * operation + 2] = idLow;
-
-            describeOperation(operation);
-            checkCount = switch (decoded.type) {
-                case TRANSFER -> planTransfer(checkCount);
-                case OPEN_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.OPEN, decoded.openingBalance);
-                case UPDATE_ACCOUNT -> planAccountCheck(operation, checkCount, PlanChecks.UPDATE, 0);
-                case CREATE_LEDGER -> planCreation(checkCount);
-            };
-            checkStarts[operation + 1] = checkCount;
-            boolean isOrdinary = true;
-            for (int check = checkStarts[operation]; check < checkCount; check++) {
-                isOrdinary &= checks.getKind(check) == PlanChecks.LEG && PendingSums.isSummable(checks.amounts[check]);
-            }
-            descriptors[operation] |= isOrdinary ? ORDINARY_FLAG : 0;
-        }
-        return true;
-    }
-
-    private void describeOperation(int operation) {
-        int descriptor = OperationCodec.getShape(decoded);
-        int knownOutcome = getKnownOutcome(operation);
-        byte route = DIRECT;
-        if (decoded.participantCount > 1) {
-            descriptor |= decoded.findParticipant(ledger) << ID_RANK_SHIFT;
-            long packed = Decision.packParticipants(decoded.participants, decoded.participantCount);
-            packedParticipants[operation] = packed;
-            route = packed == Decision.NOT_PACKED ? GENERAL : REMOTE;
-        }
-        // A replayed record has no slot, so only the general decision can store its outcome.
-        if (knownOutcome != Outcome.UNDECIDED || input.inHistory) {
-            route = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
-        }
-        if (input.timesMillis[firstIndex + operation] * 1000 >= decoded.expiresAtMicros) {
-            descriptor |= EXPIRED_FLAG;
-            route = GENERAL;
-        }
-        descriptors[operation] = descriptor;
-        routes[operation] = route;
-        isRepeat[operation] = false;
-        isPending[operation] = false;
-    }
-
-    /** Adds the checks from checkIndex on, and returns the index after them. */
-    private int planTransfer(int checkIndex) {
-        int next = checkIndex;
-        // Conditions come first in an account's queue, because they see the balance before the transfer.
-        for (int condition = 0; condition < decoded.conditionCount; condition++) {
-            if (decoded.conditionLedgers[condition] == ledger) {
-                int rank = Rank.FIRST_CONDITION + condition;
-                long account = decoded.conditionAccounts[condition];
-                checks.setCheck(next, PlanChecks.CONDITION, rank, account, 0);
-                checks.setParameters(
-                        next++, decoded.conditionMinimums[condition], decoded.conditionMaximums[condition]);
-            }
-        }
-        // A branch on each leg's ledger would be unpredictable.
-        long localLegs = 0;
-        for (int leg = 0; leg < decoded.legCount; leg++) {
-            localLegs |= ((decoded.legLedgers[leg] ^ ledger) - 1L) >>> 63 << leg;
-        }
-        for (int firstLeg = next; localLegs != 0; localLegs &= localLegs - 1) {
-            planLeg(Long.numberOfTrailingZeros(localLegs), firstLeg, next++);
-        }
-        return next;
-    }
-
-    private void planLeg(int leg, int firstLegIndex, int checkIndex) {
-        long account = decoded.legAccounts[leg];
-        for (int earlier = firstLegIndex; earlier < checkIndex; earlier++) {
-            if (checks.accounts[earlier] == account) {
-                // Validation guarantees that the final net fits, so a wrapped partial sum is harmless.
-                checks.amounts[earlier] += decoded.legAmounts[leg];
-                checks.setCheck(checkIndex, PlanChecks.NETTED_LEG, Rank.FIRST_LEG + leg, account, 0);
-                return;
-            }
-        }
-        checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG + leg, account, decoded.legAmounts[leg]);
-    }
-
-    private int planAccountCheck(int operation, int checkIndex, int kind, long amount) {
-        hasOnlyTransfers = false;
-        descriptors[operation] |= kind == PlanChecks.OPEN ? OPEN_FLAG : 0;
-        checks.setCheck(checkIndex, kind, Rank.ACCOUNT, decoded.account, amount);
-        checks.setParameters(checkIndex, decoded.overdraftLimit, decoded.state);
-        return checkIndex + 1;
-    }
-
-    private int planCreation(int checkIndex) {
-        hasOnlyTransfers = false;
-        var createdCode = new String(decoded.text, 0, decoded.textLength, StandardCharsets.UTF_8);
-        if (!createdCode.equals(ledgerCode)) {
-            throw new IllegalStateException("the log created ledger index=%d as %s, but the configuration names it %s"
-                    .formatted(ledger, createdCode, ledgerCode));
-        }
-        return checkIndex;
-    }
 }

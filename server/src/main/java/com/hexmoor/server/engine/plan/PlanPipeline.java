@@ -110,7 +110,8 @@ public final class PlanPipeline {
 
     Plan decodePlan(int planNumber, PlanInput input, int firstIndex, int maxOperationCount) {
         Plan plan = getPlan(planNumber);
-        plan.decode(input, firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
+        plan.reset(input, firstIndex, Math.min(maxOperationCount, input.count - firstIndex));
+        plan.decoder.decodeOperations();
         if (!input.inHistory) {
             plan.writeRecords(history);
         }

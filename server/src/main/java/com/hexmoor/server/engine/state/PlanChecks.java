@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.state;
+import java.util.Arrays;
 
 import com.hexmoor.server.runtime.CacheLines;
 
@@ -37,6 +38,26 @@ public final class PlanChecks {
         slots = new long[capacity];
         reads = new long[capacity];
         handles = new int[capacity];
+    }
+
+    /** Returns a larger copy of what decoding has written. */
+    public PlanChecks copyWithCapacity(int capacity) {
+        var copy = new PlanChecks(capacity);
+        System.arraycopy(accounts, 0, copy.accounts, 0, accounts.length);
+        System.arraycopy(amounts, 0, copy.amounts, 0, amounts.length);
+        System.arraycopy(descriptors, 0, copy.descriptors, 0, descriptors.length);
+        copy.parameters = Arrays.copyOf(parameters, parameters.length == 0 ? 0 : 2 * capacity);
+        return copy;
+    }
+
+    /** Returns the first check in [start, limit) that is on account, or -1. */
+    public int findAccount(long account, int start, int limit) {
+        for (int check = start; check < limit; check++) {
+            if (accounts[check] == account) {
+                return check;
+            }
+        }
+        return -1;
     }
 
     public void setCheck(int check, int kind, int rank, long account, long amount) {
