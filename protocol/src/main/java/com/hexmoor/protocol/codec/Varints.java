@@ -26,6 +26,16 @@ public final class Varints {
         return lastBytes != 0 ? joinBytes(word, lastBytes) : wrapFrom(bytes, offset).readShortVarint();
     }
 
+    /** Like {@link #decode}, but faster for a varint that nearly always has one byte. */
+    public static long decodeShort(byte[] bytes, int offset) {
+        return bytes[offset] >= 0 ? bytes[offset] : decode(bytes, offset);
+    }
+
+    /** Like {@link #findEnd}, but faster for a varint that nearly always has one byte. */
+    public static int findShortEnd(byte[] bytes, int offset) {
+        return bytes[offset] >= 0 ? offset + 1 : findEnd(bytes, offset);
+    }
+
     public static long decodeSigned(byte[] bytes, int offset) {
         return undoZigzag(decode(bytes, offset));
     }

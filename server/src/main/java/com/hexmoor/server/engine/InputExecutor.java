@@ -118,11 +118,9 @@ final class InputExecutor {
                 end = record.getCursor();
             } else {
                 splitInputBefore(input, record.position);
-                long slot = inHistory ? -1 : history.reserve(record.position, record.timeMillis, record.payloadLength);
                 input.addOperation(
                         record.position,
                         record.timeMillis,
-                        slot,
                         record.outcome,
                         record.payloadOffset,
                         record.payloadLength);
@@ -194,6 +192,11 @@ final class InputExecutor {
         @Override
         public PlanInput getInput() {
             return stepInput;
+        }
+
+        @Override
+        public void parseInput() {
+            stepInput.reserveRecords(history);
         }
 
         @Override

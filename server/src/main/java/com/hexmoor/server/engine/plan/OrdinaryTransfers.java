@@ -22,10 +22,10 @@ final class OrdinaryTransfers {
     static boolean tryDecode(Plan plan, int operation) {
         byte[] bytes = plan.input.bytes;
         int offset = plan.input.payloadOffsets[plan.firstIndex + operation];
-        long principal = decodeShort(bytes, offset);
-        offset = findShortEnd(bytes, offset);
+        long principal = Varints.decodeShort(bytes, offset);
+        offset = Varints.findShortEnd(bytes, offset);
         return bytes[offset] == OperationCodec.TAG_PAIR
-                ? tryDecodePair(plan, operation, principal, bytes, findShortEnd(bytes, offset + 1))
+                ? tryDecodePair(plan, operation, principal, bytes, Varints.findShortEnd(bytes, offset + 1))
                 : bytes[offset] == OperationCodec.TAG_TRANSFER
                         && tryDecodeTransfer(plan, operation, principal, bytes, offset + 1);
     }
@@ -53,8 +53,8 @@ final class OrdinaryTransfers {
         long packedParticipants = 0;
         int idRank = 0;
         for (int index = 0; index < participantCount; index++) {
-            long ledger = decodeShort(bytes, offset);
-            offset = findShortEnd(bytes, offset);
+            long ledger = Varints.decodeShort(bytes, offset);
+            offset = Varints.findShortEnd(bytes, offset);
             packedParticipants |= ledger << (index * Decision.PACKED_LEDGER_BITS);
             idRank |= index & (int) (((ledger ^ plan.ledger) - 1) >> 63);
         }
@@ -106,14 +106,5 @@ final class OrdinaryTransfers {
 
     private static void decodeId(Plan plan, int operation, long principal, byte[] bytes, int offset) {
         plan.setId(operation, principal, Bytes.getLong(bytes, offset), Bytes.getLong(bytes, offset + Long.BYTES));
-    }
-
-    /** For a varint that nearly always has one byte. */
-    private static long decodeShort(byte[] bytes, int offset) {
-        return bytes[offset] >= 0 ? bytes[offset] : Varints.decode(bytes, offset);
-    }
-
-    private static int findShortEnd(byte[] bytes, int offset) {
-        return bytes[offset] >= 0 ? offset + 1 : Varints.findEnd(bytes, offset);
     }
 }

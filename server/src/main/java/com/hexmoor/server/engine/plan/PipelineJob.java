@@ -76,10 +76,11 @@ final class PipelineJob {
 
     private void runSteps() {
         hasRunningStarted = true;
-        steps.forEach(PlanPipeline.Step::beforePlans);
+        // Parsing takes about as long as the workers take to wake.
         if (!parseInputs()) {
             return;
         }
+        steps.forEach(PlanPipeline.Step::beforePlans);
         pipeline.runner.completeResults();
         int planNumber = 0;
         for (PlanPipeline.Step step : steps) {

@@ -1,4 +1,5 @@
 package com.hexmoor.server.engine.plan;
+import com.hexmoor.server.storage.history.History;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
@@ -41,16 +42,22 @@ public final class PlanInput extends Padded {
     }
 
     public void addOperation(
-            long position, long timeMillis, long historySlot, int knownOutcome, int offset, int length) {
+            long position, long timeMillis, int knownOutcome, int offset, int length) {
         if (count == positions.length) {
             resizeArrays(Math.max(8, 2 * count));
         }
         positions[count] = position;
         timesMillis[count] = timeMillis;
-        historySlots[count] = historySlot;
         knownOutcomes[count] = knownOutcome;
         payloadOffsets[count] = offset;
         payloadLengths[count++] = length;
+    }
+
+    /** Appends the operations to history unless they come from it. Decoding writes their payloads. */
+    public void reserveRecords(History history) {
+        if (!inHistory && count > 0) {
+            history.reserveAll(positions, timesMillis, payloadLengths, count, historySlots);
+        }
     }
 
     /** Frees the arrays of an empty input if they exceed maxBytes, and returns their size afterwards. */

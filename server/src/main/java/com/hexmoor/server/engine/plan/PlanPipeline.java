@@ -35,7 +35,7 @@ public final class PlanPipeline {
         /** Fills the input, on any thread, possibly before earlier steps have run. */
         default void parseInput() {}
 
-        /** Precedes the plans of all steps on the calling thread. It must not use the history, which parsing may be using. */
+        /** Precedes the plans of all steps on the calling thread. */
         default void beforePlans() {}
 
         /** Follows the input's plans on the calling thread. Later steps' records and ids may already exist. */

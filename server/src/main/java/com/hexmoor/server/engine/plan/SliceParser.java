@@ -1,4 +1,6 @@
 package com.hexmoor.server.engine.plan;
+import com.hexmoor.protocol.codec.Varints;
+import java.util.Objects;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
@@ -36,32 +38,30 @@ public final class SliceParser {
     /** Adds the operations before limitPosition to the empty input. It may run on a worker. */
     public void parseBefore(long limitPosition) {
 
-        // A reader of this thread's own shares no cache line with another thread's.
-        var in = new ByteReader().wrap(input.bytes, items.getOffset(), items.getRemaining());
+        byte[] bytes = input.bytes;
+        int offset = items.getOffset();
+        int limit = offset + items.getRemaining();
         // Each item's offset depends on the one before, so the loop below would miss the cache once at a time.
-        input.prefetchSum = CacheLines.load(input.bytes, in.getOffset(), in.getOffset() + in.getRemaining());
+        input.prefetchSum = CacheLines.load(bytes, offset, limit);
         long lastPosition = position;
-        int itemOffset = in.getOffset();
-        for (; in.hasRemaining(); itemOffset = in.getOffset()) {
-            long positionDelta = in.readShortVarint();
+        while (offset < limit) {
+            long positionDelta = Varints.decodeShort(bytes, offset);
+            int valueOffset = Varints.findShortEnd(bytes, offset);
             if (positionDelta == 0) {
-                timeMillis = in.readVarint();
+                timeMillis = Varints.decode(bytes, valueOffset);
+                offset = Varints.findEnd(bytes, valueOffset);
             } else if (lastPosition + positionDelta < limitPosition) {
                 lastPosition += positionDelta;
-                int length = Math.clamp(in.readShortVarint(), -1, Integer.MAX_VALUE);
-                int offset = in.skip(length);
-                input.addOperation(
-                        lastPosition,
-                        timeMillis,
-                        history.reserve(lastPosition, timeMillis, length),
-                        Outcome.UNDECIDED,
-                        offset,
-                        length);
+                int length = Math.toIntExact(Varints.decodeShort(bytes, valueOffset));
+                int payloadOffset = Objects.checkFromIndexSize(Varints.findShortEnd(bytes, valueOffset), length, limit);
+                input.addOperation(lastPosition, timeMillis, Outcome.UNDECIDED, payloadOffset, length);
+                offset = payloadOffset + length;
             } else {
                 break;
             }
         }
         position = lastPosition;
-        items.skip(itemOffset - items.getOffset());
+        items.skip(offset - items.getOffset());
+        input.reserveRecords(history);
     }
 }

@@ -145,6 +145,14 @@ public final class History {
         return tail.reserve(position, timeMillis, payloadLength);
     }
 
+    /** Like {@link #reserve} for the first count elements, whose positions ascend. */
+    public void reserveAll(long[] positions, long[] timesMillis, int[] payloadLengths, int count, long[] slots) {
+        for (int start = 0; start < count; ) {
+            slots[start] = tail.reserve(positions[start], timesMillis[start], payloadLengths[start]);
+            start = tail.fillLastBlock(positions, timesMillis, payloadLengths, start + 1, count, slots);
+        }
+    }
+
     /** Copies the payload of a reserved record. Workers may call it. */
     public void write(long slot, byte[] payload, int offset) {
         tail.blocks.writePayload(slot, payload, offset);

@@ -140,6 +140,19 @@ final class HistoryTail {
         return blocks.reserve(position, timeMillis, payloadLength);
     }
 
+    /** Reserves elements from start on until the last block is full, and returns the index after them. */
+    int fillLastBlock(long[] positions, long[] timesMillis, int[] payloadLengths, int start, int limit, long[] slots) {
+        int end = blocks.fillLastBlock(positions, timesMillis, payloadLengths, start, limit);
+        long baseSlot = slots[start - 1] - (start - 1);
+        int byteCount = 0;
+        for (int index = start; index < end; index++) {
+            slots[index] = baseSlot + index;
+            byteCount += payloadLengths[index];
+        }
+        bytesSinceStoredMark += byteCount;
+        return end;
+    }
+
     void update(long position, int outcome, RecordDetails details) {
         isDirty = true;
         // A replay after a restart decides sealed records again.

@@ -47,6 +47,10 @@ final class RecentBlocks {
         return sequence << RecordBlock.INDEX_BITS | getBlock(sequence).reserve(position, timeMillis, payloadLength);
     }
 
+    int fillLastBlock(long[] positions, long[] timesMillis, int[] payloadLengths, int start, int limit) {
+        return getBlock(nextSequence - 1).reserveUntilFull(positions, timesMillis, payloadLengths, start, limit, blockBytes);
+    }
+
     void writePayload(long slot, byte[] source, int offset) {
         getBlock(slot >>> RecordBlock.INDEX_BITS).writePayload(getIndex(slot), source, offset);
     }

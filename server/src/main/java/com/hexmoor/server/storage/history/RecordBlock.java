@@ -107,6 +107,21 @@ final class RecordBlock {
         return index;
     }
 
+    /** Reserves elements from start on, stops before an oversized payload, and returns the index after them. */
+    int reserveUntilFull(long[] newPositions, long[] newTimesMillis, int[] lengths, int start, int limit, int blockBytes) {
+        int maxEnd = Math.min(limit, start + MAX_RECORDS - count);
+        int offset = payloadOffsets[count];
+        int end = start;
+        for (; end < maxEnd && offset < blockBytes && lengths[end] <= HistoryRecord.MAX_PAYLOAD_BYTES; end++) {
+            offset += lengths[end];
+            payloadOffsets[count + 1 + end - start] = offset;
+        }
+        System.arraycopy(newPositions, start, positions, count, end - start);
+        System.arraycopy(newTimesMillis, start, timesMillis, count, end - start);
+        count += end - start;
+        return end;
+    }
+
     void writePayload(int index, byte[] source, int offset) {
         int start = payloadOffsets[index];
         System.arraycopy(source, offset, payloads, start, payloadOffsets[index + 1] - start);
