@@ -23,7 +23,9 @@ public final class Varints {
     public static long decode(byte[] bytes, int offset) {
         long word = loadWord(bytes, offset);
         long lastBytes = markLastBytes(word);
-        return lastBytes != 0 ? joinBytes(word, lastBytes) : wrapFrom(bytes, offset).readShortVarint();
+        return lastBytes != 0
+                ? joinBytes(word, lastBytes)
+                : wrapFrom(bytes, offset).readShortVarint();
     }
 
     /** Like {@link #decode}, but faster for a varint that nearly always has one byte. */

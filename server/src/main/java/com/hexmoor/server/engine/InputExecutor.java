@@ -119,11 +119,7 @@ final class InputExecutor {
             } else {
                 splitInputBefore(input, record.position);
                 input.addOperation(
-                        record.position,
-                        record.timeMillis,
-                        record.outcome,
-                        record.payloadOffset,
-                        record.payloadLength);
+                        record.position, record.timeMillis, record.outcome, record.payloadOffset, record.payloadLength);
             }
         }
         runSteps(List.of(new ParsedStep(input)), mayUseWorkers ? input.count : 0);

@@ -8,12 +8,14 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.WorkerPool;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 
@@ -28,7 +30,14 @@ final class EngineHarness {
     private final IdIndex idIndex;
 
     EngineHarness(Map<String, String> settings) {
-        NodeRuntime runtime = new ComponentHarness(1, settings).getRuntime();
+        this(new ComponentHarness(1, settings).getRuntime());
+    }
+
+    EngineHarness(Map<String, String> settings, WorkerPool workers) {
+        this(replaceWorkers(new ComponentHarness(1, settings).getRuntime(), workers));
+    }
+
+    private EngineHarness(NodeRuntime runtime) {
         history = new History(runtime, "history", 0);
         accounts = new Accounts(runtime);
         idIndex = new IdIndex(runtime, 0, "ids", null, 1 << 20, new HistoryIdRecords(history));
@@ -55,6 +64,12 @@ final class EngineHarness {
 
     /** Executes a slice that is followed by the outcome COMMITTED for each of committedPositions. */
     void executeSlice(List<Operation> operations, long... committedPositions) {
+        long startPosition = engine.getCursor().position();
+        engine.executeSlices(List.of(createSlice(startPosition, operations, committedPositions, () -> {})), true);
+    }
+
+    static SliceInput createSlice(
+            long startPosition, List<Operation> operations, long[] committedPositions, Runnable onExecuted) {
         var items = new ByteWriter();
         for (Operation operation : operations) {
             ByteWriter payload = new ByteWriter().writeVarint(PRINCIPAL);
@@ -67,15 +82,17 @@ final class EngineHarness {
         }
         var resultBytes = new ByteWriter();
         results.drainTo(resultBytes);
-        var end = new LogCursor(engine.getCursor().position() + operations.size(), 0);
-        engine.executeSlices(
-                List.of(new SliceInput(
-                        new ByteReader(items.toByteArray()),
-                        end,
-                        new ByteReader(resultBytes.toByteArray()),
-                        0,
-                        () -> {})),
-                true);
+        var end = new LogCursor(startPosition + operations.size(), 0);
+        return new SliceInput(
+                new ByteReader(items.toByteArray()), end, new ByteReader(resultBytes.toByteArray()), 0, onExecuted);
+    }
+
+    private static NodeRuntime replaceWorkers(NodeRuntime runtime, WorkerPool workers) {
+        return (NodeRuntime) Proxy.newProxyInstance(
+                NodeRuntime.class.getClassLoader(),
+                new Class<?>[] {NodeRuntime.class},
+                (_, method, arguments) ->
+                        method.getName().equals("getWorkers") ? workers : method.invoke(runtime, arguments));
     }
 
     int readStoredOutcome(long id) {

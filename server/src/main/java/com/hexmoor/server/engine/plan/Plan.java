@@ -1,20 +1,15 @@
 package com.hexmoor.server.engine.plan;
-import java.util.Arrays;
-import com.hexmoor.server.graph.PendingSums;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.engine.state.PlanChecks;
-import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.LegRead;
-import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * A run of consecutive operations, decoded into their checks on one ledger. One thread decodes each plan. An operation
@@ -232,5 +227,4 @@ public final class Plan extends Padded {
         descriptors = new int[capacity];
         checkStarts = new int[capacity + 1];
     }
-
 }

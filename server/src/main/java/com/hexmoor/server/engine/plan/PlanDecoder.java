@@ -1,5 +1,4 @@
 package com.hexmoor.server.engine.plan;
-import com.hexmoor.server.graph.Rank;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
@@ -7,6 +6,7 @@ import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.engine.state.PlanChecks;
 import com.hexmoor.server.graph.Decision;
+import com.hexmoor.server.graph.Rank;
 import java.nio.charset.StandardCharsets;
 
 /** Fills a plan with the ids and checks of its operations. {@link OrdinaryTransfers} takes nearly all of them. */

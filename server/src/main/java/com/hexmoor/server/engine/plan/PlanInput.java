@@ -1,7 +1,7 @@
 package com.hexmoor.server.engine.plan;
-import com.hexmoor.server.storage.history.History;
 
 import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.storage.history.History;
 import java.util.Arrays;
 
 /** The undecoded operations of one input. */
@@ -41,8 +41,7 @@ public final class PlanInput extends Padded {
         bytes = NO_BYTES;
     }
 
-    public void addOperation(
-            long position, long timeMillis, int knownOutcome, int offset, int length) {
+    public void addOperation(long position, long timeMillis, int knownOutcome, int offset, int length) {
         if (count == positions.length) {
             resizeArrays(Math.max(8, 2 * count));
         }

@@ -1,11 +1,11 @@
 package com.hexmoor.server.engine.plan;
-import com.hexmoor.protocol.codec.Varints;
-import java.util.Objects;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.codec.Varints;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.storage.history.History;
+import java.util.Objects;
 
 /** Splits a slice into the operations of an input, and reserves their records in the history. */
 public final class SliceParser {

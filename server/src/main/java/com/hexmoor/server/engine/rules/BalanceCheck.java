@@ -1,8 +1,8 @@
 package com.hexmoor.server.engine.rules;
-import com.hexmoor.server.graph.LegRead;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.runtime.Padded;
 
 /**

@@ -1,7 +1,7 @@
 package com.hexmoor.server.engine.state;
-import java.util.Arrays;
 
 import com.hexmoor.server.runtime.CacheLines;
+import java.util.Arrays;
 
 /** A plan's accesses to accounts of this ledger, in order. A check is named by its index in the arrays. */
 public final class PlanChecks {

@@ -48,7 +48,8 @@ final class RecentBlocks {
     }
 
     int fillLastBlock(long[] positions, long[] timesMillis, int[] payloadLengths, int start, int limit) {
-        return getBlock(nextSequence - 1).reserveUntilFull(positions, timesMillis, payloadLengths, start, limit, blockBytes);
+        return getBlock(nextSequence - 1)
+                .reserveUntilFull(positions, timesMillis, payloadLengths, start, limit, blockBytes);
     }
 
     void writePayload(long slot, byte[] source, int offset) {

@@ -108,7 +108,8 @@ final class RecordBlock {
     }
 
     /** Reserves elements from start on, stops before an oversized payload, and returns the index after them. */
-    int reserveUntilFull(long[] newPositions, long[] newTimesMillis, int[] lengths, int start, int limit, int blockBytes) {
+    int reserveUntilFull(
+            long[] newPositions, long[] newTimesMillis, int[] lengths, int start, int limit, int blockBytes) {
         int maxEnd = Math.min(limit, start + MAX_RECORDS - count);
         int offset = payloadOffsets[count];
         int end = start;
