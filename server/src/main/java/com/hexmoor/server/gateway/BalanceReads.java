@@ -45,6 +45,7 @@ final class BalanceReads {
     private static final class Read {
         final PendingCall call;
         final List<Request.AccountKey> accounts;
+        final int[] ledgers;
         final long minPosition;
         final ArrayDeque<Attempt> attempts = new ArrayDeque<>(2);
         int attemptCount;
@@ -54,6 +55,9 @@ final class BalanceReads {
             this.call = call;
             this.accounts = accounts;
             this.minPosition = minPosition;
+            ledgers = accounts.size() == 1
+                    ? new int[] {accounts.getFirst().ledger()}
+                    : accounts.stream().mapToInt(Request.AccountKey::ledger).distinct().toArray();
         }
     }
 
@@ -164,16 +168,16 @@ final class BalanceReads {
 
     private long getBacklogAllowanceNanos(Read read) {
         long allowanceNanos = 0;
-        for (Request.AccountKey key : read.accounts) {
-            allowanceNanos = Math.max(allowanceNanos, relayViews.getBacklogAllowanceNanos(key.ledger()));
+        for (int ledger : read.ledgers) {
+            allowanceNanos = Math.max(allowanceNanos, relayViews.getBacklogAllowanceNanos(ledger));
         }
         return allowanceNanos;
     }
 
     private boolean failIfUnavailable(Read read) {
-        for (Request.AccountKey key : read.accounts) {
-            if (relayViews.findLiveNodes(key.ledger()).isEmpty()) {
-                String code = runtime.getCluster().ledgers().get(key.ledger());
+        for (int ledger : read.ledgers) {
+            if (relayViews.findLiveNodes(ledger).isEmpty()) {
+                String code = runtime.getCluster().ledgers().get(ledger);
                 read.call.sendFailure(ErrorCode.LEDGER_UNAVAILABLE, "ledger " + code + " has no live replica");
                 return true;
             }
@@ -186,8 +190,8 @@ final class BalanceReads {
         for (int step = 0; step < ZONE_COUNT; step++) {
             int zone = (firstChoice + step) % ZONE_COUNT;
             boolean isReporting = true;
-            for (Request.AccountKey key : read.accounts) {
-                isReporting &= relayViews.isReporting(relayViews.chooseReadRelay(zone, key.ledger()));
+            for (int ledger : read.ledgers) {
+                isReporting &= relayViews.isReporting(relayViews.chooseReadRelay(zone, ledger));
             }
             if (isReporting) {
                 return zone;
@@ -223,10 +227,8 @@ final class BalanceReads {
     /** The reads that need one relay share a message to it. Each of the others has messages of its own. */
     private void sendAttempts() {
         var attemptsByRelay = new LinkedHashMap<RelayViews.Relay, List<Attempt>>();
-        var relays = new LinkedHashSet<RelayViews.Relay>();
         for (Attempt attempt : unsentAttempts) {
-            relays.clear();
-            attempt.read.accounts.forEach(key -> relays.add(relayViews.chooseReadRelay(attempt.zone, key.ledger())));
+            List<RelayViews.Relay> relays = findRelays(attempt);
             if (relays.size() == 1) {
                 attemptsByRelay
                         .computeIfAbsent(relays.getFirst(), _ -> new ArrayList<>())
@@ -240,6 +242,16 @@ final class BalanceReads {
         }
         attemptsByRelay.forEach((relay, relayAttempts) -> sendItems(relay, relayAttempts, 0, 0));
         unsentAttempts.clear();
+    }
+
+    private List<RelayViews.Relay> findRelays(Attempt attempt) {
+        int[] ledgers = attempt.read.ledgers;
+        return ledgers.length == 1
+                ? List.of(relayViews.chooseReadRelay(attempt.zone, ledgers[0]))
+                : Arrays.stream(ledgers)
+                        .mapToObj(ledger -> relayViews.chooseReadRelay(attempt.zone, ledger))
+                        .distinct()
+                        .toList();
     }
 
     /** Sends relay its items of sentAttempts, for a position that satisfies all of them. */

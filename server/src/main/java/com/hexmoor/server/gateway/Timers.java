@@ -35,10 +35,16 @@ final class Timers {
 
     private final TreeMap<Long, Bucket> buckets = new TreeMap<>();
 
+    /** Reads arrive in runs, so most timers need no search. A bucket without pending timers is not in the tree. */
+    private Bucket recentBucket = new Bucket(0);
+
     Timer scheduleAt(long deadlineNanos, Runnable action) {
         long roundedNanos =
                 Math.ceilDiv(deadlineNanos, GatewaySettings.NANOS_PER_MILLI) * GatewaySettings.NANOS_PER_MILLI;
-        Bucket bucket = buckets.computeIfAbsent(roundedNanos, Bucket::new);
+        if (recentBucket.deadlineNanos != roundedNanos || recentBucket.pendingCount == 0) {
+            recentBucket = buckets.computeIfAbsent(roundedNanos, Bucket::new);
+        }
+        Bucket bucket = recentBucket;
         var timer = new Timer(bucket, action);
         bucket.timers.add(timer);
         bucket.pendingCount++;
