@@ -99,7 +99,7 @@ final class BalanceReads {
         this.settings = settings;
         this.relayViews = relayViews;
         this.timers = timers;
-        tick = new Tick(ticks::getClusterNanos, this::sendAttempts);
+        tick = new Tick(ticks::findClusterTickEnd, this::sendAttempts);
         runtime.registerMetric("hexmoor_gateway_read_hedges_total", "Balance reads repeated", () -> hedgeCount);
     }
 

@@ -35,7 +35,7 @@ final class ClientOutput {
         metrics = new GatewayMetrics(runtime);
         sender = new BoundedSender(runtime, settings, metrics);
         replyDurations = Histogram.forStage(runtime, "reply");
-        flushes = new FlushScheduler(ticks::getClientNanos, this::flushOutput);
+        flushes = new FlushScheduler(ticks::findClientTickEnd, this::flushOutput);
     }
 
     void addOutcome(ClientConnection connection, long operationNumber, int outcome, long position, long timeMillis) {

@@ -3,7 +3,7 @@ package com.hexmoor.server.gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides when each connection's pending results and replies are written. A write is a packet and its acknowledgement,
@@ -14,7 +14,7 @@ final class FlushScheduler {
     private static final long MAX_HOLD_NANOS = 8_000_000;
     private static final long PERIOD_NANOS = 1_000_000_000;
 
-    private final LongSupplier tickNanos;
+    private final LongUnaryOperator findTickEndNanos;
     private final Consumer<ClientConnection> flush;
     private final Tick tick;
     private final List<ClientConnection> scheduled = new ArrayList<>();
@@ -26,10 +26,10 @@ final class FlushScheduler {
     private long periodStartNanos = 1;
     private long holdNanos;
 
-    FlushScheduler(LongSupplier tickNanos, Consumer<ClientConnection> flush) {
-        this.tickNanos = tickNanos;
+    FlushScheduler(LongUnaryOperator findTickEndNanos, Consumer<ClientConnection> flush) {
+        this.findTickEndNanos = findTickEndNanos;
         this.flush = flush;
-        tick = new Tick(tickNanos, () -> scheduled.removeIf(this::flushUnlessHeld));
+        tick = new Tick(findTickEndNanos, () -> scheduled.removeIf(this::flushUnlessHeld));
     }
 
     void scheduleFlush(ClientConnection connection) {
@@ -45,7 +45,7 @@ final class FlushScheduler {
         nowNanos = currentNanos;
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
             holdNanos = Math.min(activeCount * HOLD_NANOS_PER_CONNECTION, MAX_HOLD_NANOS);
-            holdNanos = holdNanos > tickNanos.getAsLong() ? holdNanos : 0;
+            holdNanos = nowNanos + holdNanos > findTickEndNanos.applyAsLong(nowNanos) ? holdNanos : 0;
             periodStartNanos = nowNanos;
             activeCount = 0;
         }

@@ -70,7 +70,7 @@ final class SubmissionHandler {
         this.output = output;
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
-        tick = new Tick(ticks::getClusterNanos, this::appendChunk);
+        tick = new Tick(ticks::findClusterTickEnd, this::appendChunk);
         fullChunkBytes = settings.maxChunkBytes() - MAX_RECORD_BYTES;
     }
 

@@ -1,15 +1,15 @@
 package com.hexmoor.server.gateway;
 
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** Coalesces output: it is flushed at once after an idle interval, and otherwise once per interval. */
 final class Tick {
-    private final LongSupplier intervalNanos;
+    private final LongUnaryOperator findTickEndNanos;
     private final Runnable flush;
     private long nextFlushNanos;
 
-    Tick(LongSupplier intervalNanos, Runnable flush) {
-        this.intervalNanos = intervalNanos;
+    Tick(LongUnaryOperator findTickEndNanos, Runnable flush) {
+        this.findTickEndNanos = findTickEndNanos;
         this.flush = flush;
     }
 
@@ -21,7 +21,7 @@ final class Tick {
         if (nowNanos < nextFlushNanos) {
             return nextFlushNanos;
         }
-        nextFlushNanos = nowNanos + intervalNanos.getAsLong();
+        nextFlushNanos = findTickEndNanos.applyAsLong(nowNanos);
         flush.run();
         return Long.MAX_VALUE;
     }

@@ -21,6 +21,7 @@ final class TickIntervals {
     private final AdmissionWindow window;
     private final long fixedNanos;
     private final long minClusterNanos;
+    private long clusterTickEndNanos;
 
     TickIntervals(NodeRuntime runtime, GatewaySettings settings, AdmissionWindow window) {
         this.window = window;
@@ -31,8 +32,20 @@ final class TickIntervals {
                 MIN_NANOS_PER_RELAY * runtime.getCluster().findNodes(Role.RELAY).size());
     }
 
-    /** Returns the interval of chunks and of balance reads. */
-    long getClusterNanos() {
+    /** Returns the end of the current tick of chunks and balance reads, which thus share a wakeup and their packets. */
+    long findClusterTickEnd(long nowNanos) {
+        if (nowNanos >= clusterTickEndNanos) {
+            clusterTickEndNanos = nowNanos + getClusterNanos();
+        }
+        return clusterTickEndNanos;
+    }
+
+    /** Returns the end of the current tick of results and replies, which is the cluster's if it has the same length. */
+    long findClientTickEnd(long nowNanos) {
+        return getClientNanos() < getClusterNanos() ? nowNanos + getClientNanos() : findClusterTickEnd(nowNanos);
+    }
+
+    private long getClusterNanos() {
         return fixedNanos >= 0 ? fixedNanos : Math.max(minClusterNanos, getClientNanos());
     }
 

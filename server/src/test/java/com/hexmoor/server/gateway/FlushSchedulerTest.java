@@ -11,7 +11,7 @@ class FlushSchedulerTest {
     private static final long MILLISECOND = GatewaySettings.NANOS_PER_MILLI;
 
     private final List<ClientConnection> flushed = new ArrayList<>();
-    private final FlushScheduler scheduler = new FlushScheduler(() -> MILLISECOND, flushed::add);
+    private final FlushScheduler scheduler = new FlushScheduler(startNanos -> startNanos + MILLISECOND, flushed::add);
     private final ClientConnection answered = new ClientConnection(null);
     private final ClientConnection waiting = new ClientConnection(null);
     private long nowNanos = 10 * MILLISECOND;
