@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,10 @@ final class BalanceReads {
             this.minPosition = minPosition;
             ledgers = accounts.size() == 1
                     ? new int[] {accounts.getFirst().ledger()}
-                    : accounts.stream().mapToInt(Request.AccountKey::ledger).distinct().toArray();
+                    : accounts.stream()
+                            .mapToInt(Request.AccountKey::ledger)
+                            .distinct()
+                            .toArray();
         }
     }
 

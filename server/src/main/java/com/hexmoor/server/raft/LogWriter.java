@@ -85,6 +85,12 @@ final class LogWriter {
         return remainingBytes >= minimumFreeBytes / 4 ? DiskSpace.LOW : DiskSpace.EXHAUSTED;
     }
 
+    /** Returns whether the disk, counting spare segments as free, is within half of minimumFreeBytes of being LOW. */
+    boolean isNearReserve() {
+        return freeBytes + (long) spares.size() * segmentBytes - minimumFreeBytes < minimumFreeBytes / 2
+                || getDiskSpace() != DiskSpace.SUFFICIENT;
+    }
+
     void saveTerm(long term) {
         pendingOperations.add(() -> files.saveTerm(term));
         pendingCallbacks.add(() -> durableTerm = term);

@@ -95,6 +95,11 @@ public final class SegmentLog {
         return writer.getDiskSpace();
     }
 
+    /** Returns whether optional segments must be dropped now, so that no chunk is refused for their space. */
+    public boolean isNearReserve() {
+        return writer.isNearReserve();
+    }
+
     public long getUnwrittenBytes() {
         return writer.getUnwrittenBytes();
     }

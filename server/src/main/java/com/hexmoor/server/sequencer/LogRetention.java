@@ -4,7 +4,6 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
-import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
 import com.hexmoor.server.raft.SegmentLog;
@@ -154,7 +153,7 @@ final class LogRetention {
                     .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < end.getLastPosition(ledger))
                     .toArray();
             laggingBytes += laggingLedgers.length == 0 ? 0 : Math.max(segment.getByteCount(), log.getSegmentBytes());
-            if (laggingLedgers.length == 0 || laggingBytes > maxLaggingBytes || isDiskLow()) {
+            if (laggingLedgers.length == 0 || laggingBytes > maxLaggingBytes || log.isNearReserve()) {
                 for (int ledger : laggingLedgers) {
                     LedgerProgress progress = ledgers.get(ledger);
                     progress.unprotectedPosition = Math.max(progress.unprotectedPosition, end.getLastPosition(ledger));
@@ -162,10 +161,6 @@ final class LogRetention {
                 log.dropSegment(segment);
             }
         }
-    }
-
-    private boolean isDiskLow() {
-        return log.getDiskSpace() != DiskSpace.SUFFICIENT;
     }
 
     private List<Raft.IndexRange> findNeededGaps(List<Segment> segments) {

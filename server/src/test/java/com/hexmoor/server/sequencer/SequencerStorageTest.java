@@ -63,6 +63,20 @@ class SequencerStorageTest {
     }
 
     @Test
+    void segmentsOfAStoppedReplicaAreDroppedBeforeChunksAreRefused() {
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.getMachine(sequencer).getDisk().setCapacityBytes(60_000);
+        }
+        for (int round = 0; round < 100; round++) {
+            group.commitChunks(USD, 5);
+            assertThat(group.getStatus(0).problems()).noneMatch(problem -> problem.contains("log_minimum_free_bytes"));
+            reportAllDurable(EUR, 3);
+            reportAllDurable(USD, 2);
+        }
+        assertThat(group.getStatus(0).problems()).singleElement().asString().contains("slowest replica of USD");
+    }
+
+    @Test
     void diskUseLevelsOff() {
         long[] usedBytes = new long[10];
         for (int round = 0; round < usedBytes.length; round++) {
