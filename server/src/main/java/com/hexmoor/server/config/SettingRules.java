@@ -92,6 +92,7 @@ final class SettingRules {
         addRange("id_buffer_entries", 1, 1 << 26);
         addRange("id_interval_limit", 1, 1 << 20);
         addRange("id_memory_percent", 1, 80);
+        addRange("gateway_lookup_retries", 0, 4096);
         addRange("id_partition_positions", 16, 1 << 26);
     }
 

@@ -44,6 +44,7 @@ final class RetryFilter {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final TokenLease lease;
+    private final int minRetryCount;
     private final RefusalCause backlogged;
     private final List<OvertakenItem> overtakenItems = new ArrayList<>();
     private long nextSweepNanos;
@@ -60,6 +61,7 @@ final class RetryFilter {
         this.admission = admission;
         this.output = output;
         this.lease = lease;
+        minRetryCount = runtime.getCluster().settings().getInt("gateway_lookup_retries", 256);
         backlogged = new RefusalCause(
                 runtime,
                 "id_lookups",
@@ -92,7 +94,7 @@ final class RetryFilter {
     }
 
     private boolean needsLookup(ClientConnection connection, Operation operation) {
-        return connection.retryScore.isResending()
+        return connection.retryScore.isResending(minRetryCount)
                 || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
     }
 
@@ -108,7 +110,7 @@ final class RetryFilter {
             case ADMIT -> Verdict.ADMIT;
             // The log records a retry unless that is expensive.
             case DUPLICATE ->
-                (lookup.isArchived() || connection.retryScore.isResending())
+                (lookup.isArchived() || connection.retryScore.isResending(minRetryCount))
                                 && tryAnswerDuplicate(connection, number, lookup)
                         ? Verdict.ANSWERED
                         : Verdict.ADMIT;

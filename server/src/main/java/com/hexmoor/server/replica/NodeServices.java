@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.history.HistoryVolume;
+import com.hexmoor.server.storage.ids.IdCheckQueues;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ record NodeServices(
         PeerLinks transferLinks,
         TransferQueue transfers,
         QueryQueues queryQueues,
+        IdCheckQueues idCheckQueues,
         HistoryVolume historyVolume,
         @Nullable FencedArchive archive,
         BackgroundQueue fileQueue,
@@ -40,6 +42,7 @@ record NodeServices(
                 new PeerLinks(runtime),
                 new TransferQueue(runtime),
                 new QueryQueues(runtime),
+                new IdCheckQueues(runtime),
                 new HistoryVolume(runtime),
                 archive == null ? null : new FencedArchive(archive),
                 runtime.createBackgroundQueue("generations"),

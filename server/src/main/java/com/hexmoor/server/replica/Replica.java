@@ -97,7 +97,8 @@ final class Replica implements ReplicaView {
                     directory.getDirectory(ReplicaPart.IDS),
                     metadata == null ? null : metadata.idManifest(),
                     memory.getIdBytes(),
-                    new HistoryIdRecords(history));
+                    new HistoryIdRecords(history),
+                    services.idCheckQueues());
         } catch (CorruptDataException exception) {
             history.close();
             throw exception;

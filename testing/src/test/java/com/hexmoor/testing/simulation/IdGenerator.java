@@ -42,6 +42,9 @@ final class IdGenerator {
         if (random.drawChance(0.4)) {
             settings.put("id_memory_percent", "1");
         }
+        if (random.drawChance(0.5)) {
+            settings.put("gateway_lookup_retries", Integer.toString(random.drawInt(0, 2)));
+        }
     }
 
     /** Returns an id that is almost certainly new. */

@@ -8,10 +8,8 @@ public final class RetryScore {
     /** The score rises while more than one in this many operations is an old retry. */
     private static final int RETRY_WEIGHT = 8;
 
-    private static final int THRESHOLD = 256 * RETRY_WEIGHT;
-
     /** The results of sequenced operations come much later than their admissions. */
-    private static final int MAX_SCORE = 32 * THRESHOLD;
+    private static final int MAX_SCORE = 65_536;
 
     private int score;
 
@@ -23,7 +21,7 @@ public final class RetryScore {
         score = Math.max(0, score - operationCount);
     }
 
-    public boolean isResending() {
-        return score >= THRESHOLD;
+    public boolean isResending(int minRetryCount) {
+        return score >= minRetryCount * RETRY_WEIGHT;
     }
 }

@@ -17,7 +17,7 @@ final class ColdCheckPool {
 
     /**
      * @param lookupThreadCount the threads that lookups may occupy
-     * @param intervalNanos the least time between the starts of batches below minBatchSize
+     * @param intervalNanos the time between the starts of batches below minBatchSize
      */
     record Policy(
             int threadCount,
@@ -39,7 +39,7 @@ final class ColdCheckPool {
     static final class Batch {
         final Worker worker;
         final List<ColdCheck> checks;
-        private final boolean hasLookups;
+        final boolean hasLookups;
         private final long queuedNanos;
 
         private Batch(Worker worker, List<ColdCheck> checks) {
@@ -110,7 +110,8 @@ final class ColdCheckPool {
         if (nowNanos < nextStartNanos && waitingCount < policy.minBatchSize) {
             return nextStartNanos;
         }
-        nextStartNanos = nowNanos + policy.intervalNanos;
+        // Rounded, so that the indexes of a node start their batches together.
+        nextStartNanos = nowNanos + policy.intervalNanos - Math.floorMod(nowNanos, Math.max(1, policy.intervalNanos));
         startBatches(operations, idleWorkers.size(), startBatch);
         startBatches(lookups, Math.min(idleWorkers.size(), policy.lookupThreadCount - lookupBatchCount), startBatch);
         return Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.ids.ColdCheckPool.Batch;
@@ -27,6 +28,8 @@ final class ColdCheckRunner {
     final ArrayDeque<ColdCheck> finished = new ArrayDeque<>();
 
     private final NodeRuntime runtime;
+    private final int ledger;
+    private final IdCheckQueues sharedQueues;
     private final IdRecords records;
     private final SealedFiles sealedFiles;
     private final long partitionPositions;
@@ -42,12 +45,16 @@ final class ColdCheckRunner {
 
     ColdCheckRunner(
             NodeRuntime runtime,
+            int ledger,
+            IdCheckQueues sharedQueues,
             IdRecords records,
             IdDirectory directory,
             SealedFiles sealedFiles,
             @Nullable IdArchive archive,
             IdLimits limits) {
         this.runtime = runtime;
+        this.ledger = ledger;
+        this.sharedQueues = sharedQueues;
         this.records = records;
         this.sealedFiles = sealedFiles;
         partitionPositions = limits.partitionPositions();
@@ -177,20 +184,19 @@ final class ColdCheckRunner {
                 searches.add(check);
             }
         }
+        boolean isShort = pool.equals(local) && !isDiskSlow && batch.checks.size() < Policy.LOCAL.minBatchSize();
+        BackgroundQueue queue = isShort ? sharedQueues.getQueue(ledger, batch.hasLookups) : batch.worker.queue();
         ColdSearch search = batch.worker.search();
         if (!searches.isEmpty()) {
             view.retain();
-            batch.worker.queue().execute(() -> runSearches(pool, search, searches, view), () -> {
+            queue.execute(() -> runSearches(pool, search, searches, view), () -> {
                 readCount += search.readCount;
                 search.sealedReadCounts.forEach(sealedFiles::countReads);
             });
         }
         // The queue runs this directly after the searches, so their candidates need no second wake-up.
         records.scan(
-                maxPosition,
-                batch.worker.queue(),
-                matcher -> runMatches(matcher, searches, matches),
-                () -> finishBatch(pool, batch));
+                maxPosition, queue, matcher -> runMatches(matcher, searches, matches), () -> finishBatch(pool, batch));
     }
 
     private void runSearches(ColdCheckPool pool, ColdSearch search, List<ColdCheck> checks, IdView view) {

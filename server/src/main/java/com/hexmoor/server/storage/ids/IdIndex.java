@@ -102,6 +102,17 @@ public final class IdIndex {
     private boolean needsMaintenance = true;
     private long nextMaintenanceNanos;
 
+    /** Opens a node's only index. */
+    public IdIndex(
+            NodeRuntime runtime,
+            int ledger,
+            String path,
+            byte @Nullable [] manifest,
+            long memoryBytes,
+            IdRecords records) {
+        this(runtime, ledger, path, manifest, memoryBytes, records, new IdCheckQueues(runtime));
+    }
+
     /**
      * Opens exactly the content of manifest (nothing if it is null), and deletes the other files in path. It reads only
      * the runs that the filter covers.
@@ -112,7 +123,8 @@ public final class IdIndex {
             String path,
             byte @Nullable [] manifest,
             long memoryBytes,
-            IdRecords records) {
+            IdRecords records,
+            IdCheckQueues checkQueues) {
         this.runtime = runtime;
         this.records = records;
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
@@ -129,7 +141,7 @@ public final class IdIndex {
         sealedFiles = new SealedFiles(runtime, directory, archive);
         partitions = new IdPartitions(directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
-        runner = new ColdCheckRunner(runtime, records, directory, sealedFiles, archive, limits);
+        runner = new ColdCheckRunner(runtime, ledger, checkQueues, records, directory, sealedFiles, archive, limits);
         checks = new ColdChecks(
                 runner,
                 records,

@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.SettingConflictException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -52,7 +53,7 @@ final class IdPartitions {
         long storedPositions = in.readVarint();
         // A replica that is rebuilt with another length would seal partitions that no sibling confirms.
         if (storedPositions != partitionPositions) {
-            throw new IllegalArgumentException(
+            throw new SettingConflictException(
                     "id_partition_positions=%d cannot change: the id index was created with %d"
                             .formatted(partitionPositions, storedPositions));
         }

@@ -1,0 +1,31 @@
+package com.hexmoor.server.process.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileMappingTest {
+    @Test
+    void mapsOnlyAnOftenReadFileUntilItIsClosed(@TempDir Path directory) throws IOException {
+        Path path = Files.write(directory.resolve("run"), new byte[] {1, 2, 3, 4});
+        var target = new byte[2];
+        try (FileChannel channel = FileChannel.open(path)) {
+            var mapping = new FileMapping(channel);
+            for (int count = 0; count < FileMapping.MIN_READ_COUNT; count++) {
+                assertThat(mapping.tryRead(0, target, 2)).isFalse();
+            }
+
+            assertThat(mapping.tryRead(2, target, 2)).isTrue();
+            assertThat(target).containsExactly(3, 4);
+            assertThat(mapping.tryRead(3, target, 2)).isFalse();
+
+            mapping.close();
+            assertThat(mapping.tryRead(0, target, 2)).isFalse();
+        }
+    }
+}
