@@ -21,10 +21,10 @@ final class RoundTripMonitor {
     private static final int SAMPLE_COUNT = 5;
     private static final long UNKNOWN = 0;
 
-    /** A healthy leader is busier than its followers, and so somewhat slower; see journal/cluster-latency.md. */
-    private static final int SLOWDOWN_FACTOR = 2;
+    /** A healthy leader is busier than its followers, and so somewhat slower; see journal/sequencing-latency.md. */
+    private static final double SLOWDOWN_FACTOR = 1.25;
 
-    private static final long SLOWDOWN_MARGIN_NANOS = 2_000_000;
+    private static final long SLOWDOWN_MARGIN_NANOS = 1_000_000;
     /** A leader gives way after MIN_SLOW_PINGS if it exceeds its limit by this much, and after MAX_SLOW_PINGS if barely. */
     private static final double SEVERE_EXCESS_NANOS = 25_000_000;
 
@@ -114,7 +114,7 @@ final class RoundTripMonitor {
 
         long ownNanos = Math.min(peers.getFirst().medianNanos, peers.getLast().medianNanos);
         long followersNanos = Math.min(peers.getFirst().reportedNanos, peers.getLast().reportedNanos);
-        long excessNanos = ownNanos - SLOWDOWN_FACTOR * followersNanos - SLOWDOWN_MARGIN_NANOS;
+        long excessNanos = ownNanos - Math.round(SLOWDOWN_FACTOR * followersNanos) - SLOWDOWN_MARGIN_NANOS;
         double severity = excessNanos / SEVERE_EXCESS_NANOS;
         double change = isLeader && followersNanos != UNKNOWN && excessNanos > 0
                 ? Math.clamp(severity * severity / MIN_SLOW_PINGS, 1.0 / MAX_SLOW_PINGS, 1.0 / MIN_SLOW_PINGS)

@@ -34,6 +34,17 @@ class RoundTripMonitorTest {
     }
 
     @Test
+    void aLeaderWithLessThanTwiceTheFollowersRoundTripGivesWay() {
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.cluster.getNetwork().setExtraLatencyNanos(sequencer, (sequencer == leader ? 5 : 2) * MILLISECOND);
+        }
+        commitForTwentySeconds();
+
+        assertThat(group.findLeader()).isNotEqualTo(leader);
+        assertThat(countTransfers()).isEqualTo(1);
+    }
+
+    @Test
     void aSlowFollowerCausesNoTransfer() {
         addLatency((leader + 1) % 3);
         commitForTwentySeconds();
