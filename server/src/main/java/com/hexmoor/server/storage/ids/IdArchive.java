@@ -112,11 +112,10 @@ final class IdArchive {
             if (size == Archive.ABSENT || size > directory.getSpareBytes() / MIN_SPARE_PER_DOWNLOAD) {
                 return false;
             }
-            IdLayout.PageReader copier = (offset, target, length) -> {
-                archive.read(getKey(name), offset, target, 0, length);
-                file.handle.write(offset, target, 0, length);
-            };
-            boolean matches = name.matchesContent(copier, size);
+            boolean matches = name.matchesPieces(hasher -> archive.readPieces(getKey(name), (offset, piece, length) -> {
+                hasher.acceptPiece(offset, piece, length);
+                file.handle.write(offset, piece, 0, length);
+            }));
             file.handle.sync();
             return matches;
         });
@@ -173,8 +172,14 @@ final class IdArchive {
     }
 
     private boolean isObjectIntact(SealedName name) {
-        long size = archive.getSize(getKey(name));
-        return size != Archive.ABSENT && name.matchesContent(openObject(name), size);
+        try {
+            return name.matchesPieces(hasher -> archive.readPieces(getKey(name), hasher));
+        } catch (ArchiveException failure) {
+            if (failure.getKind() == ArchiveException.Kind.MISSING) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     /** Releases file after action, whose result is false if the archive fails. */

@@ -1,4 +1,6 @@
 package com.hexmoor.server.storage.ids;
+import com.hexmoor.server.runtime.Archive;
+import java.util.function.Consumer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -56,6 +58,11 @@ record SealedName(String text) implements Comparable<SealedName> {
         return text.startsWith(hashContent(reader, size), HASH_INDEX);
     }
 
+    /** Returns whether the pieces that source passes to its argument, in order, have this name's hash. */
+    boolean matchesPieces(Consumer<Archive.PieceConsumer> source) {
+        return text.startsWith(hashPieces(source), HASH_INDEX);
+    }
+
     /** Orders by last position, which is the order of creation. */
     @Override
     public int compareTo(SealedName other) {
@@ -64,18 +71,24 @@ record SealedName(String text) implements Comparable<SealedName> {
     }
 
     private static String hashContent(IdLayout.PageReader reader, long size) {
+        byte[] bytes = new byte[(int) Math.min(size, READ_BYTES)];
+        return hashPieces(consumer -> {
+            for (long offset = 0; offset < size; offset += bytes.length) {
+                int length = (int) Math.min(bytes.length, size - offset);
+                reader.read(offset, bytes, length);
+                consumer.acceptPiece(offset, bytes, length);
+            }
+        });
+    }
+
+    private static String hashPieces(Consumer<Archive.PieceConsumer> source) {
         MessageDigest digest;
         try {
             digest = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("the JDK lacks SHA-256", exception);
         }
-        byte[] bytes = new byte[(int) Math.min(size, READ_BYTES)];
-        for (long offset = 0; offset < size; offset += bytes.length) {
-            int length = (int) Math.min(bytes.length, size - offset);
-            reader.read(offset, bytes, length);
-            digest.update(bytes, 0, length);
-        }
+        source.accept((_, piece, length) -> digest.update(piece, 0, length));
         return HexFormat.of().formatHex(digest.digest(), 0, HASH_BYTES);
     }
 }
