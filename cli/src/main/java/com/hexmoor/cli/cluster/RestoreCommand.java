@@ -11,7 +11,6 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.replica.backup.LedgerBackup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.storage.archive.RestoreSource;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +41,7 @@ import picocli.CommandLine.Spec;
         description = "Create a new cluster at the last complete position of an archive, and print that position.")
 public final class RestoreCommand implements Callable<Integer> {
     private static final int RECORD_PIECE_BYTES = 1 << 20;
-    private static final int CONCURRENT_COPY_COUNT = 16;
+    private static final int CONCURRENT_COPY_COUNT = 32;
 
     @Spec
     CommandSpec command;
@@ -136,6 +136,12 @@ public final class RestoreCommand implements Callable<Integer> {
         source.completeCopy(target);
     }
 
+    private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {
+        return items.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, function))
+                .toList();
+    }
+
     private static Archive openTarget(ClusterConfig cluster, ClusterFiles files) {
         Archive target = Archives.openOwnObjects(cluster, files.directory());
         if (target == null) {
@@ -158,9 +164,9 @@ public final class RestoreCommand implements Callable<Integer> {
     /** Takes a time that does not depend on the length of the history. */
     private void createCluster() throws IOException {
         UUID oldId = findSourceId();
-        var backup = new ClusterBackup(Archives.openCluster(sourceUrl, oldId));
+        var backup = new ClusterBackup(Archives.openCluster(sourceUrl, oldId), RestoreCommand::mapConcurrently);
         ClusterConfig old = ClusterToml.parse(backup.getConfiguration(), ArchivedState.KEY);
-        List<String> ledgers = old.ledgers().subList(0, backup.getLedgers().size());
+        List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());
         long position = backup.getPosition();
         List<NodeConfig> nodes = hostsFile == null
                 ? listSettledNodes(old, ledgers.size())
@@ -180,10 +186,7 @@ public final class RestoreCommand implements Callable<Integer> {
             ClusterValidator.validate(cluster);
             Archive target = openTarget(cluster, files);
             printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive");
-            List<LedgerBackup.CopiedImage> images = backup.getLedgers().parallelStream()
-                    .map(ledger -> ledger.copyImage(target, position, RECORD_PIECE_BYTES))
-                    .toList();
-            long timeMillis = backup.completeImages(target, images, getAbsoluteSourceUrl(), oldId);
+            long timeMillis = backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId);
             printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
             return cluster;
         });

@@ -90,13 +90,7 @@ class RestoreTest {
         SimulatedArchive target = restored.context.getCluster().getArchive();
         int pieceBytes = (int) random.drawLogUniform(200, 20_000);
         Map<String, byte[]> oldObjects = new TreeMap<>(backup.getObjects());
-        source.completeImages(
-                target,
-                source.getLedgers().stream()
-                        .map(ledger -> ledger.copyImage(target, position, pieceBytes))
-                        .toList(),
-                "file:/old",
-                config.clusterId());
+        source.copyImages(target, pieceBytes, "file:/old", config.clusterId());
         assertThat(target.getObjects().keySet()).allMatch(key -> key.contains("restore"));
         restored.context.getCluster().setRestoreSource(backup);
         List<LogEntry> submitted = prefix.stream()

@@ -9,12 +9,19 @@ import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** One ledger in the archive of the cluster that is being restored. Methods block, and throw ArchiveException. */
-public final class LedgerBackup {
-    /** The older objects that an image refers to, and the time of its last record, or 0. */
-    public record CopiedImage(RestoreSource.LedgerExtent inherited, long timeMillis) {}
+final class LedgerBackup {
+    /**
+     * The older objects that a ledger's snapshot refers to, and the tasks that copy the records after it. Those can run in
+     * parallel, and each returns the time of its last record, or 0.
+     */
+    record CopiedSnapshot(RestoreSource.LedgerExtent inherited, List<LongSupplier> recordCopies) {}
 
     private final Archive source;
     private final String ledgerCode;
@@ -47,17 +54,23 @@ public final class LedgerBackup {
     }
 
     /**
-     * Copies to target what the ledger's replicas start from in a cluster that continues after position. They read the
-     * newest records in pieces of about pieceBytes.
+     * Copies to target the snapshot of a cluster that continues after position. Its replicas read the later records in
+     * pieces of about pieceBytes.
      */
-    public CopiedImage copyImage(Archive target, long position, int pieceBytes) {
+    CopiedSnapshot startImage(Archive target, long position, int pieceBytes) {
         var image = new RestoreImage(target, ledgerCode);
         SnapshotManifest snapshot = copySnapshot(image, position);
         // The replicas seal and upload the later history and ids again as they execute it.
         long inheritedPosition = snapshot == null ? 0 : snapshot.endPosition();
-        return new CopiedImage(
+        var boundaries = new ArrayList<>(List.of(snapshot == null ? 0 : snapshot.decidedPosition(), position));
+        boundaries.addAll(1, history.listSegmentEnds(boundaries.getFirst(), position));
+        return new CopiedSnapshot(
                 new RestoreSource.LedgerExtent(ledgerCode, history.countSegments(inheritedPosition), inheritedPosition),
-                copyRecords(image, snapshot == null ? 0 : snapshot.decidedPosition(), position, pieceBytes));
+                boundaries.stream()
+                        .gather(Gatherers.windowSliding(2))
+                        .<LongSupplier>map(
+                                range -> () -> copyRecords(image, range.getFirst(), range.getLast(), pieceBytes))
+                        .toList());
     }
 
     /** Copies the newest intact snapshot that ends before position, and returns its manifest, or null. */
@@ -84,10 +97,11 @@ public final class LedgerBackup {
     private long copyRecords(RestoreImage image, long startPosition, long position, int pieceBytes) {
         var records = new ByteWriter();
         var record = new HistoryRecord();
+        var reader = new ArchivedHistory(history);
         long timeMillis = 0;
         for (long afterPosition = startPosition; afterPosition < position; ) {
             long endPosition =
-                    history.readRecords(afterPosition, new LogCursor(position, 0), pieceBytes, records.clear());
+                    reader.readRecords(afterPosition, new LogCursor(position, 0), pieceBytes, records.clear());
             for (int offset = 0; offset < records.getLength(); ) {
                 offset = record.parse(records.getArray(), offset);
                 timeMillis = record.isMark() ? timeMillis : record.timeMillis;

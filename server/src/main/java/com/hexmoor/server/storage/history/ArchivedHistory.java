@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,15 @@ public final class ArchivedHistory {
         this.objects = objects;
         segmentDirectory = "ledgers/" + ledgerCode + "/history/";
         tailDirectory = "ledgers/" + ledgerCode + "/tails/";
+    }
+
+    /** Creates a reader of the same history for another thread, without listing the segments again. */
+    public ArchivedHistory(ArchivedHistory other) {
+        objects = other.objects;
+        segmentDirectory = other.segmentDirectory;
+        tailDirectory = other.tailDirectory;
+        segmentCount = other.segmentCount;
+        segmentsEndPosition = other.segmentsEndPosition;
     }
 
     /** Returns the last log cursor through which the archive holds every record of the ledger, with its outcome. */
@@ -97,6 +107,15 @@ public final class ArchivedHistory {
     public long countSegments(long throughPosition) {
         findSegments();
         return findSegment(throughPosition + 1);
+    }
+
+    /** Returns, in order, the positions between afterPosition and beforePosition at which a segment ends. */
+    public List<Long> listSegmentEnds(long afterPosition, long beforePosition) {
+        return LongStream.range(countSegments(afterPosition), segmentCount)
+                .map(number -> readRange(number).lastPosition())
+                .takeWhile(position -> position < beforePosition)
+                .boxed()
+                .toList();
     }
 
     String getKey(long number, String suffix) {

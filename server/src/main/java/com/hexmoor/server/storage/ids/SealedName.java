@@ -1,12 +1,12 @@
 package com.hexmoor.server.storage.ids;
-import com.hexmoor.server.runtime.Archive;
-import java.util.function.Consumer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Archive;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
