@@ -32,6 +32,7 @@ class OldHistoryTest {
             "history_segment_bytes", "4096",
             "history_local_bytes", "0",
             "history_page_bytes", "4096",
+            "gateway_lookup_retries", "4096",
             "checkpoint_interval_millis", "500",
             "common_checkpoint_positions", "256"));
     private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
