@@ -108,12 +108,7 @@ final class RetryFilter {
         long number = frame.firstOperationNumber + frame.nextItemIndex;
         return switch (lookup.getState()) {
             case ADMIT -> Verdict.ADMIT;
-            // The log records a retry unless that is expensive.
-            case DUPLICATE ->
-                (lookup.isArchived() || connection.retryScore.isResending(minRetryCount))
-                                && tryAnswerDuplicate(connection, number, lookup)
-                        ? Verdict.ANSWERED
-                        : Verdict.ADMIT;
+            case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;
             case SEARCHING -> mayWait ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
             case ARCHIVED_ID ->
@@ -121,8 +116,9 @@ final class RetryFilter {
                         ? Verdict.WAIT
                         : refuseUnchecked(connection, frame, operation, lookup);
             case ARCHIVED_RECORD -> {
-                if (mayWait
-                        && !(nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS && delaysAdmission(connection, frame))) {
+                boolean isOverdue =
+                        lookups.isOverdue(lookup, nowNanos) || nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS;
+                if (mayWait && !(isOverdue && delaysAdmission(connection, frame))) {
                     yield Verdict.WAIT;
                 }
                 admission.changeOperationsInFlight(connection, 1);

@@ -52,7 +52,7 @@ final class RetryServer {
             var item = new Item(request, index);
             request.pendingCount++;
             if (operation.type == Operation.OPEN_ACCOUNT && !engine.hasAccount(operation.account)) {
-                item.onResult(null, false);
+                item.onResult(null);
             } else {
                 IdKey key = engine.createIdKey(
                         IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
@@ -137,13 +137,12 @@ final class RetryServer {
         }
 
         @Override
-        public void onResult(IdRecords.@Nullable Original original, boolean isArchived) {
+        public void onResult(IdRecords.@Nullable Original original) {
             if (original != null && original.hasSameContent() && Outcome.isFirstUse(original.outcome())) {
                 addStatus(RetryProtocol.DUPLICATE)
                         .writeVarint(original.outcome())
                         .writeVarint(original.position())
-                        .writeVarint(original.timeMillis())
-                        .writeBoolean(isArchived);
+                        .writeVarint(original.timeMillis());
             } else {
                 addStatus(RetryProtocol.ADMIT);
             }

@@ -14,7 +14,7 @@ public final class RetryProtocol {
     /** The replica knows no decided first use with this content, and needs no archive to check the operation. */
     public static final int ADMIT = 0;
 
-    /** The varint outcome, position and time of the original follow, and whether they came from the archive. */
+    /** The varint outcome, position and time of the original follow. */
     public static final int DUPLICATE = 1;
 
     /** The search for the id needs the archive. */

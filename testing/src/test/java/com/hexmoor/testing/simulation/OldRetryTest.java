@@ -68,6 +68,29 @@ class OldRetryTest {
     }
 
     @Test
+    void retriesThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
+        fillArchive(false);
+        archive.setFailureProbability(1);
+        for (int start = 1; start < 1500; start += 50) {
+            submitOperations(createTransfers(start, start + 50));
+            scheduler.runFor(50 * MILLISECOND);
+        }
+        scheduler.runFor(10 * SECOND);
+
+        requireResults(submitFresh(20), 100 * MILLISECOND);
+        assertThat(cluster.getMachine("ledger-usd-0")
+                        .getStatus()
+                        .replicas()
+                        .getFirst()
+                        .waitingCount())
+                .isBetween(256L, 600L);
+
+        archive.setFailureProbability(0);
+        cluster.requireFinished(30 * SECOND);
+        audit.auditCluster();
+    }
+
+    @Test
     void aSlowRecordDelaysNoLaterTransferOfItsConnection() {
         fillArchive(false);
         archive.setCallNanos(3 * SECOND);

@@ -26,6 +26,10 @@ final class ArchivedIds {
         return fetchedIdCount == 0 && !status.isArchiveStalled();
     }
 
+    boolean isArchiveStalled() {
+        return status.isArchiveStalled();
+    }
+
     boolean mayNeedArchive(long domain, long high, long low) {
         return status.isArchiveStalled() || intervals.contains(domain, high, low);
     }

@@ -21,26 +21,27 @@ public final class RetryLookup {
     final byte[] payload;
 
     final RetryUsage usage;
-    final int[] ledgers;
-    int ledgerIndex;
+    private final int[] ledgers;
+
+    // Bits by index in ledgers: those that have not answered, and those among them that need the archive.
+    long pendingBits;
+    long archiveBits;
+
     State state = State.SEARCHING;
 
     /** When a replica first needed the archive. */
     long archiveStartNanos;
 
-    /** Whether a replica was too busy for it since it was last queued. */
-    boolean wasRejected;
-
     boolean isIdInUse;
     int outcome;
     long position;
     long timeMillis;
-    boolean isArchived;
 
     RetryLookup(byte[] payload, RetryUsage usage, int[] ledgers) {
         this.payload = payload;
         this.usage = usage;
         this.ledgers = ledgers;
+        pendingBits = (1L << ledgers.length) - 1;
     }
 
     public State getState() {
@@ -56,9 +57,9 @@ public final class RetryLookup {
         return isIdInUse;
     }
 
-    /** Returns the ledger that was asked last. */
+    /** Returns a ledger that needs the archive, or else the first. */
     public int getLedger() {
-        return ledgers[ledgerIndex];
+        return ledgers[archiveBits == 0 ? 0 : Long.numberOfTrailingZeros(archiveBits)];
     }
 
     public int getOutcome() {
@@ -73,8 +74,16 @@ public final class RetryLookup {
         return timeMillis;
     }
 
-    public boolean isArchived() {
-        return isArchived;
+    long getLedgerBit(int ledger) {
+        int index = 0;
+        while (ledgers[index] != ledger) {
+            index++;
+        }
+        return 1L << index;
+    }
+
+    boolean awaitsLedger(int ledger) {
+        return !isFinished() && (pendingBits & getLedgerBit(ledger)) != 0;
     }
 
     boolean needsArchive() {

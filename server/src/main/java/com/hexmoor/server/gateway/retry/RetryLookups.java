@@ -33,9 +33,10 @@ import java.util.function.IntFunction;
  */
 public final class RetryLookups {
     private static final long SEND_INTERVAL_NANOS = 1_000_000;
-    private static final long CHECK_INTERVAL_NANOS = 10_000_000;
+    private static final long CHECK_INTERVAL_NANOS = 3_000_000;
     private static final long STATUS_INTERVAL_NANOS = 20_000_000;
     private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
+    private static final long HEDGE_DELAY_NANOS = 8_000_000;
     private static final long PREFERENCE_NANOS = 10_000_000_000L;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -63,6 +64,11 @@ public final class RetryLookups {
         final int replicaIndex;
         final int ledger;
         long timeoutNanos;
+        long hedgeNanos = Long.MAX_VALUE;
+        boolean hasSuccessor;
+
+        /** Whether this replica or an earlier one was too busy for some of the lookups. */
+        boolean wasRejected;
 
         Request(int ledger, List<RetryLookup> lookups, List<NodeConfig> replicas, int replicaIndex) {
             this.ledger = ledger;
@@ -142,7 +148,9 @@ public final class RetryLookups {
         var lookup = new RetryLookup(out.toByteArray(), usage, Arrays.copyOf(selectedLedgers, ledgerCount));
         countLookup(lookup, 1);
         lookupCount++;
-        queueLookup(lookup);
+        for (int index = 0; index < ledgerCount; index++) {
+            queueLookup(selectedLedgers[index], lookup);
+        }
         return lookup;
     }
 
@@ -163,9 +171,14 @@ public final class RetryLookups {
         request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
         boolean isLast = message.readBoolean();
         while (message.hasRemaining()) {
-            applyStatus(request.lookups.get(message.readVarintAsInt()), message, nowNanos);
+            applyStatus(request, request.lookups.get(message.readVarintAsInt()), message, nowNanos);
         }
-        if (isLast && finishRequest(requestId, request, nowNanos) && request.replicaIndex > 0) {
+        if (!isLast) {
+            return;
+        }
+        requests.remove(requestId);
+        // A hedge says nothing about the first replica's files.
+        if (!askNextReplica(request, nowNanos) && request.replicaIndex > 0 && !isHedging(request.ledger)) {
             Ledger ledger = ledgers.get(request.ledger);
             ledger.preferredNode = request.replicas.get(request.replicaIndex).index();
             ledger.preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
@@ -185,11 +198,11 @@ public final class RetryLookups {
         }
         if (!requests.isEmpty() && nowNanos >= nextCheckNanos) {
             nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-            requests.entrySet().stream()
-                    .filter(entry -> nowNanos >= entry.getValue().timeoutNanos)
-                    .map(Map.Entry::copyOf)
-                    .toList()
-                    .forEach(entry -> finishRequest(entry.getKey(), entry.getValue(), nowNanos));
+            List<Request> overdue = requests.values().stream()
+                    .filter(request -> nowNanos >= Math.min(request.timeoutNanos, request.hedgeNanos))
+                    .toList();
+            requests.values().removeIf(request -> nowNanos >= request.timeoutNanos);
+            overdue.forEach(request -> askNextReplica(request, nowNanos));
         }
         if (hasUnsent && nowNanos >= nextSendNanos) {
             nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
@@ -229,9 +242,13 @@ public final class RetryLookups {
         }
     }
 
-    private void queueLookup(RetryLookup lookup) {
-        ledgers.get(lookup.getLedger()).unsent.add(lookup);
-        lookup.wasRejected = false;
+    /** Fresh transfers then wait for lookups, so one slow replica must not delay them. */
+    private boolean isHedging(int ledger) {
+        return ledgers.get(ledger).archivedIds.isArchiveStalled();
+    }
+
+    private void queueLookup(int ledger, RetryLookup lookup) {
+        ledgers.get(ledger).unsent.add(lookup);
         hasUnsent = true;
     }
 
@@ -261,7 +278,7 @@ public final class RetryLookups {
 
     private void sendRequest(Request request, long nowNanos) {
         if (request.replicaIndex == request.replicas.size()) {
-            request.lookups.forEach(this::handleUnanswered);
+            request.lookups.forEach(lookup -> handleUnanswered(request, lookup, nowNanos));
             return;
         }
         out.clear()
@@ -273,44 +290,58 @@ public final class RetryLookups {
         Link link = links.getLink(request.replicas.get(request.replicaIndex).index());
         if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
             request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+            request.hedgeNanos = request.replicaIndex == 0 && request.replicas.size() > 1 && isHedging(request.ledger)
+                    ? nowNanos + HEDGE_DELAY_NANOS
+                    : Long.MAX_VALUE;
             MessageFragments.sendMessage(link, out);
         }
     }
 
-    private void handleUnanswered(RetryLookup lookup) {
-        if (lookup.needsArchive()) {
+    private void handleUnanswered(Request request, RetryLookup lookup, long nowNanos) {
+        long ledgerBit = lookup.getLedgerBit(request.ledger);
+        if (lookup.isFinished()) {
+            return;
+        }
+        if ((lookup.archiveBits & ledgerBit) != 0) {
+            isArchiveSlow |= nowNanos - lookup.archiveStartNanos > ARCHIVE_TIMEOUT_NANOS;
             setState(lookup, State.UNREADABLE);
-        } else if (lookup.wasRejected) {
-            queueLookup(lookup);
+        } else if (request.wasRejected) {
+            queueLookup(request.ledger, lookup);
         } else {
             // Unreachable replicas are no reason to refuse what the relays may still deliver to them.
-            setState(lookup, State.ADMIT);
+            admitOnLedger(lookup, ledgerBit);
         }
     }
 
-    /** Passes the unanswered lookups to the next replica, and returns true if there are none. */
-    private boolean finishRequest(long requestId, Request request, long nowNanos) {
-        requests.remove(requestId);
-        request.lookups.removeIf(lookup -> lookup.isFinished() || lookup.getLedger() != request.ledger);
-        if (!request.lookups.isEmpty()) {
-            sendRequest(
-                    new Request(request.ledger, request.lookups, request.replicas, request.replicaIndex + 1), nowNanos);
+    /** Returns false if request has no unanswered lookup, or has already been passed on. */
+    private boolean askNextReplica(Request request, long nowNanos) {
+        List<RetryLookup> unanswered = request.hasSuccessor
+                ? List.of()
+                : request.lookups.stream()
+                        .filter(lookup -> lookup.awaitsLedger(request.ledger))
+                        .toList();
+        request.hasSuccessor = true;
+        if (!unanswered.isEmpty()) {
+            var next = new Request(request.ledger, unanswered, request.replicas, request.replicaIndex + 1);
+            next.wasRejected = request.wasRejected;
+            sendRequest(next, nowNanos);
         }
-        return request.lookups.isEmpty();
+        return !unanswered.isEmpty();
     }
 
-    private void applyStatus(RetryLookup lookup, ByteReader message, long nowNanos) {
+    private void applyStatus(Request request, RetryLookup lookup, ByteReader message, long nowNanos) {
         int status = message.readByte();
         if (status == RetryProtocol.DUPLICATE) {
             lookup.outcome = Outcome.markDuplicate(message.readVarintAsInt());
             lookup.position = message.readVarint();
             lookup.timeMillis = message.readVarint();
-            lookup.isArchived = message.readBoolean();
         }
-        if (lookup.isFinished()) {
+        if (!lookup.awaitsLedger(request.ledger)) {
             return;
         }
-        if (lookup.needsArchive() && (status == RetryProtocol.ADMIT || status == RetryProtocol.DUPLICATE)) {
+        long ledgerBit = lookup.getLedgerBit(request.ledger);
+        if ((lookup.archiveBits & ledgerBit) != 0
+                && (status == RetryProtocol.ADMIT || status == RetryProtocol.DUPLICATE)) {
             isArchiveSlow = nowNanos - lookup.archiveStartNanos > ARCHIVE_TIMEOUT_NANOS;
         }
         switch (status) {
@@ -318,25 +349,24 @@ public final class RetryLookups {
                 duplicateCount++;
                 setState(lookup, State.DUPLICATE);
             }
-            case RetryProtocol.ADMIT -> askNextLedger(lookup);
-            case RetryProtocol.ARCHIVED_ID -> awaitArchive(lookup, State.ARCHIVED_ID, nowNanos);
-            case RetryProtocol.ARCHIVED_RECORD -> awaitArchive(lookup, State.ARCHIVED_RECORD, nowNanos);
-            case RetryProtocol.BUSY -> lookup.wasRejected = true;
+            case RetryProtocol.ADMIT -> admitOnLedger(lookup, ledgerBit);
+            case RetryProtocol.ARCHIVED_ID -> awaitArchive(lookup, ledgerBit, State.ARCHIVED_ID, nowNanos);
+            case RetryProtocol.ARCHIVED_RECORD -> awaitArchive(lookup, ledgerBit, State.ARCHIVED_RECORD, nowNanos);
+            case RetryProtocol.BUSY -> request.wasRejected = true;
             default -> throw new MalformedDataException("unknown lookup status=" + status);
         }
     }
 
-    private void askNextLedger(RetryLookup lookup) {
-        if (lookup.ledgerIndex + 1 == lookup.ledgers.length) {
-            setState(lookup, State.ADMIT);
-        } else {
-            lookup.ledgerIndex++;
-            setState(lookup, State.SEARCHING);
-            queueLookup(lookup);
+    private void admitOnLedger(RetryLookup lookup, long ledgerBit) {
+        lookup.pendingBits &= ~ledgerBit;
+        lookup.archiveBits &= ~ledgerBit;
+        if (lookup.archiveBits == 0) {
+            setState(lookup, lookup.pendingBits == 0 ? State.ADMIT : State.SEARCHING);
         }
     }
 
-    private void awaitArchive(RetryLookup lookup, State state, long nowNanos) {
+    private void awaitArchive(RetryLookup lookup, long ledgerBit, State state, long nowNanos) {
+        lookup.archiveBits |= ledgerBit;
         lookup.isIdInUse |= state == State.ARCHIVED_RECORD;
         if (lookup.needsArchive()) {
             setState(lookup, state);

@@ -23,7 +23,7 @@ final class FileMapping {
         this.channel = channel;
     }
 
-    /** Returns false if the caller must use a system call, which also reports any error. */
+    /** Returns false if the caller must use a system call. */
     boolean tryRead(long fileOffset, byte[] target, int length) {
         MemorySegment mapped = segment;
         if (mapped == null) {
@@ -35,12 +35,9 @@ final class FileMapping {
         if (fileOffset + length > mapped.byteSize()) {
             return false;
         }
-        try {
-            MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, fileOffset, target, 0, length);
-            return true;
-        } catch (InternalError ioErrorOrTruncation) {
-            return false;
-        }
+        // An I/O error raises an asynchronous InternalError, and leaves bytes that fail the caller's checksum.
+        MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, fileOffset, target, 0, length);
+        return true;
     }
 
     synchronized void close() {

@@ -78,7 +78,6 @@ final class ColdCheckRunner {
             check.matchCandidates(records.getMatcher());
         }
         if (needsArchive(check)) {
-            check.isSlow |= check.lookup != null;
             cache.applyTo(check);
         }
         boolean needsArchive = needsArchive(check);

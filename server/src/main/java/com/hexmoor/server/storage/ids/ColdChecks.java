@@ -168,7 +168,7 @@ final class ColdChecks {
         if (check.hasFailed) {
             lookup.onUnavailable(!check.isSlow);
         } else {
-            lookup.onResult(check.original, check.isSlow);
+            lookup.onResult(check.original);
         }
     }
 

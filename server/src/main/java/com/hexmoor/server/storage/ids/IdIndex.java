@@ -38,7 +38,7 @@ public final class IdIndex {
 
     // The archive counts as stalled if this many operations wait for it, or one has waited this long.
     private static final int STALLED_CHECK_COUNT = 256;
-    private static final long STALLED_CHECK_NANOS = 1_000_000_000;
+    private static final long STALLED_CHECK_NANOS = 500_000_000;
     /** Fewer hot ids take too little memory to be worth a pause, however small the buffers and partitions. */
     static final int MIN_BACKLOG_ENTRY_COUNT = 4096;
 
@@ -62,18 +62,6 @@ public final class IdIndex {
             long damagedCount,
             long writtenBytes) {}
 
-    private record PositionLookup(LongConsumer onPosition) implements IdLookup {
-        @Override
-        public void onResult(IdRecords.@Nullable Original original, boolean isArchived) {
-            onPosition.accept(original == null ? NOT_FOUND : original.position());
-        }
-
-        @Override
-        public void onUnavailable(boolean isBusy) {
-            onPosition.accept(UNAVAILABLE);
-        }
-    }
-
     private final NodeRuntime runtime;
     private final IdRecords records;
     private final IdLimits limits;
@@ -85,14 +73,13 @@ public final class IdIndex {
     private final SealedFiles sealedFiles;
     private final IdPartitions partitions;
     private final IdBuffers buffers;
+    private final IdFilterRebuilder rebuilder;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
     private final @Nullable IdArchiveProbe probe;
     private final ArchivedIntervals archivedIntervals;
     private final @Nullable IdArchiveScrubber scrubber;
     private IdView view;
-    private boolean isRebuildingFilter;
-    private long nextRebuildNanos;
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
 
@@ -141,6 +128,7 @@ public final class IdIndex {
         sealedFiles = new SealedFiles(runtime, directory, archive);
         partitions = new IdPartitions(directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
+        rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
         runner = new ColdCheckRunner(runtime, ledger, checkQueues, records, directory, sealedFiles, archive, limits);
         checks = new ColdChecks(
                 runner,
@@ -219,7 +207,7 @@ public final class IdIndex {
                 ? MAY_BE_FILTERED
                 : findInMemory(key.hash(), key.space(), key.high(), key.low(), false);
         if (result == FRESH) {
-            lookup.onResult(null, false);
+            lookup.onResult(null);
         } else {
             var check = new ColdCheck(key, 0, payload, lookup);
             check.hasSkippedBuffers = result == MAY_BE_FILTERED;
@@ -440,13 +428,13 @@ public final class IdIndex {
         tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()));
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
         long deadlineNanos = Math.min(
-                rebuildFilterIfDue(nowNanos),
+                rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
         if (archive != null && scrubber != null) {
             archive.logFailures(nowNanos);
             deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
         }
-        needsMaintenance = isRebuildingFilter
+        needsMaintenance = rebuilder.isRunning()
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || !jobs.isIdle()
@@ -466,24 +454,5 @@ public final class IdIndex {
         if (duePosition > 0 && buffers.isFlushedThrough(duePosition)) {
             partitions.startSeal();
         }
-    }
-
-    private long rebuildFilterIfDue(long nowNanos) {
-        if (isRebuildingFilter || !filter.needsRebuild(getHotCount(), tiers.getRemovedCount())) {
-            return Long.MAX_VALUE;
-        }
-        if (nowNanos < nextRebuildNanos && !filter.isFarBehind(getHotCount())) {
-            return nextRebuildNanos;
-        }
-        isRebuildingFilter = true;
-        // Small pages are quick to rebuild, and soon outgrown.
-        nextRebuildNanos = nowNanos + Math.min(IdRunJobs.STEP_INTERVAL_NANOS, getHotCount());
-        IdFilter.Rebuild rebuild = filter.new Rebuild(getHotCount(), tiers.getRemovedCount());
-        List<IdRun> runs = tiers.getFilteredRuns();
-        directory.queue.execute(() -> rebuild.addRuns(runs, jobs.scratch.entries()), () -> {
-            rebuild.finish(buffers.listBuffers());
-            isRebuildingFilter = false;
-        });
-        return Long.MAX_VALUE;
     }
 }

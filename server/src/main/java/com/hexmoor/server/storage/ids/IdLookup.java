@@ -7,8 +7,8 @@ public interface IdLookup {
     /** The lookup needs the archive. If hasCandidate, the id is almost certainly in use, and only its record is missing. */
     default void onArchiveNeeded(boolean hasCandidate) {}
 
-    /** original is null if the id is unused. isArchived is also set for a cached result. */
-    void onResult(IdRecords.@Nullable Original original, boolean isArchived);
+    /** original is null if the id is unused. */
+    void onResult(IdRecords.@Nullable Original original);
 
     /** isBusy means that only the limit on local lookups has prevented it. */
     void onUnavailable(boolean isBusy);

@@ -1,0 +1,17 @@
+package com.hexmoor.server.storage.ids;
+
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports a lookup in the form of {@link IdIndex#lookUp}. */
+record PositionLookup(LongConsumer onPosition) implements IdLookup {
+    @Override
+    public void onResult(IdRecords.@Nullable Original original) {
+        onPosition.accept(original == null ? IdIndex.NOT_FOUND : original.position());
+    }
+
+    @Override
+    public void onUnavailable(boolean isBusy) {
+        onPosition.accept(IdIndex.UNAVAILABLE);
+    }
+}
