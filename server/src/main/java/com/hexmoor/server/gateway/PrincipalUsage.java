@@ -10,6 +10,9 @@ final class PrincipalUsage {
     /** The permits held of each {@link ReadPermits.Kind}. */
     final long[] readPermits = new long[ReadPermits.Kind.values().length];
 
+    /** The requests that hold those permits. */
+    final long[] requestCounts = new long[ReadPermits.Kind.values().length];
+
     long operationsInFlight;
     final RetryUsage retries = new RetryUsage();
 

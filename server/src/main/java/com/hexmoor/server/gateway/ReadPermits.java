@@ -19,7 +19,11 @@ final class ReadPermits {
         }
     }
 
+    /** A request's fixed cost in memory, counted in balance items. */
+    static final int REQUEST_OVERHEAD_ITEMS = 3;
+
     private static final int OVERLOAD_DIVISOR = 64;
+    private static final int OPERATIONS_PER_ACCOUNT = 4;
 
     private final long[] limits;
     private final RefusalCause[] causes = new RefusalCause[Kind.values().length];
@@ -53,21 +57,28 @@ final class ReadPermits {
             return causes[index];
         }
         principalPermits[index] += permitCount;
+        connection.getUsage().requestCounts[index]++;
         used[index] += permitCount;
         connection.readPermits[index] += permitCount;
         return null;
     }
 
     void releasePermits(ClientConnection connection, Kind kind, int permitCount) {
+        connection.getUsage().requestCounts[kind.getIndex()]--;
         used[kind.getIndex()] -= permitCount;
         connection.getUsage().readPermits[kind.getIndex()] -= permitCount;
         connection.readPermits[kind.getIndex()] -= permitCount;
     }
 
-    /** Returns whether a principal's balance reads hold more permits than they may on a backlogged ledger. */
+    /**
+     * Returns whether a principal's balance reads name more accounts than they may on a backlogged ledger. Reads accumulate
+     * behind a backlog as operations do, so the share grows with the principal's operations in flight.
+     */
     boolean exceedsOverloadShare(ClientConnection connection) {
         int index = Kind.BALANCE_ITEMS.getIndex();
-        return connection.getUsage().readPermits[index] > limits[index] / OVERLOAD_DIVISOR;
+        PrincipalUsage principal = connection.getUsage();
+        long accountCount = principal.readPermits[index] - REQUEST_OVERHEAD_ITEMS * principal.requestCounts[index];
+        return accountCount > limits[index] / OVERLOAD_DIVISOR + principal.operationsInFlight / OPERATIONS_PER_ACCOUNT;
     }
 
     boolean isIdle() {

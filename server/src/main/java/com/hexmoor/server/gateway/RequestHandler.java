@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates, authorizes and admits REQUEST frames, and routes each to the component that answers it. */
 final class RequestHandler {
-    /** A request's fixed cost in memory, counted in balance items. */
-    private static final int REQUEST_OVERHEAD_ITEMS = 3;
-
     private final NodeRuntime runtime;
     private final Timers timers;
     private final ClientOutput output;
@@ -129,7 +126,7 @@ final class RequestHandler {
     private static int countPermits(Request request) {
         return switch (request) {
             case Request.ReadBalances read ->
-                REQUEST_OVERHEAD_ITEMS + read.accounts().size();
+                ReadPermits.REQUEST_OVERHEAD_ITEMS + read.accounts().size();
             case Request.ReadStatement read -> 1 + read.limit() / 500;
             case Request.ListAccounts list -> 1 + list.limit() / 500;
             case Request.ReadLog read -> 1 + read.limit() / 1000;

@@ -140,6 +140,15 @@ class AdmissionControlTest {
     }
 
     @Test
+    void backlogLimitsTheAccountsOfReadsAndNotTheirOverhead() {
+        reportUsdDelays(100, 100);
+        IntStream.range(0, 400).forEach(_ -> client.sendRequest(100, Operations.createBalanceRead(0, USD, 1)));
+        client.waitUntil(() -> client.replies.size() == 400);
+
+        assertThat(client.replies.values()).allMatch(reply -> ((Reply.Failure) reply).code() == ErrorCode.TIMEOUT);
+    }
+
+    @Test
     void laggingSecondReplicaSlowsAClosedLoopWithoutRefusals() {
         fixture.relays.forEach(relay -> relay.secondReplicaNanosPerOperation = 2 * Scheduler.MILLISECOND / CAPACITY);
         runClosedLoop(100, 3000);
