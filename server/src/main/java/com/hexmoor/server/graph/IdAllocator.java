@@ -7,9 +7,9 @@ import java.util.Arrays;
  * Allocates the ids of pooled records in ring order, so that records that are created together are adjacent in memory;
  * a free list would scatter them. The ring spans 1.5 times the ids in use, which makes allocation amortized O(1).
  */
-final class IdAllocator extends Padded {
+public final class IdAllocator extends Padded {
     /** Never allocated; it ends a list. */
-    static final int NONE = 0;
+    public static final int NONE = 0;
 
     private long[] usedBits = {1L << NONE};
     private int wordIndex = -1;
@@ -18,7 +18,7 @@ final class IdAllocator extends Padded {
     /** The ids of the word at wordIndex that are yet to be allocated. They already count as used. */
     private long reservedBits;
 
-    int allocateId() {
+    public int allocateId() {
         if (reservedBits == 0) {
             reserveWord();
         }
@@ -27,7 +27,7 @@ final class IdAllocator extends Padded {
         return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
     }
 
-    int getUsedCount() {
+    public int getUsedCount() {
         return usedCount - Long.bitCount(reservedBits);
     }
 
@@ -46,7 +46,7 @@ final class IdAllocator extends Padded {
         return wordCount * Long.SIZE;
     }
 
-    void releaseId(int id) {
+    public void releaseId(int id) {
         usedBits[id >>> 6] &= ~(1L << id);
         usedCount--;
     }

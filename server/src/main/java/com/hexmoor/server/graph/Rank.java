@@ -1,5 +1,6 @@
 package com.hexmoor.server.graph;
 
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Operation;
 
 /** Numbers an operation's checks in the order in which serial execution makes them. */
@@ -17,4 +18,30 @@ public final class Rank {
     public static final int SHAPE = 127;
 
     private Rank() {}
+
+    /** Returns the ranks below 64, as a bit set, of the id checks and legs whose indexes are in the given bit sets. */
+    public static long getLowMask(int participants, long legs) {
+        return Integer.toUnsignedLong(participants) | legs << FIRST_LEG;
+    }
+
+    /** Like {@link #getLowMask}, for the ranks from 64 on. */
+    public static long getHighMask(long legs, int conditions) {
+        return legs >>> (Long.SIZE - FIRST_LEG) | (long) conditions << (FIRST_CONDITION - Long.SIZE);
+    }
+
+    /** Returns the ranks below 64 of all checks of an operation; see {@link OperationCodec#getShape}. */
+    public static long getLowMaskOfShape(int shape) {
+        return getLowMask((int) ((1L << OperationCodec.getParticipantCount(shape)) - 1), getAllLegs(shape));
+    }
+
+    public static long getHighMaskOfShape(int shape) {
+        long legs = getAllLegs(shape);
+        return getHighMask(legs, (1 << OperationCodec.getConditionCount(shape)) - 1)
+                | (legs == 0 ? 1L << (ACCOUNT - Long.SIZE) : 0);
+    }
+
+    private static long getAllLegs(int shape) {
+        int legCount = OperationCodec.getLegCount(shape);
+        return legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
+    }
 }

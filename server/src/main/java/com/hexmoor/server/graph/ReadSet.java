@@ -39,8 +39,8 @@ public class ReadSet {
      * The decision function of every replica and relay. Returns the outcome of serial execution, or UNDECIDED while a
      * missing read could change it.
      */
-    public int decide() {
-        int failedRank = getFailedRank();
+    public static int decide(long pendingLow, long pendingHigh, int failure) {
+        int failedRank = failure >> Outcome.CODE_BITS;
         int firstPendingRank = pendingLow != 0
                 ? Long.numberOfTrailingZeros(pendingLow)
                 : pendingHigh != 0 ? Long.SIZE + Long.numberOfTrailingZeros(pendingHigh) : Integer.MAX_VALUE;
@@ -48,16 +48,15 @@ public class ReadSet {
         return failedRank < Rank.EXPIRY || failedRank < firstPendingRank ? toOutcome(failure) : Outcome.UNDECIDED;
     }
 
+    public int decide() {
+        return decide(pendingLow, pendingHigh, failure);
+    }
+
     /** Stops waiting for the checks that an operation of this shape lacks; see {@link OperationCodec#getShape}. */
     public void setShape(int shape) {
         this.shape = shape;
-        int legCount = OperationCodec.getLegCount(shape);
-        long legs = legCount == Operation.MAX_LEGS ? -1 : (1L << legCount) - 1;
-        long conditions = (1L << OperationCodec.getConditionCount(shape)) - 1;
-        pendingLow &= ((1L << OperationCodec.getParticipantCount(shape)) - 1) | legs << Rank.FIRST_LEG;
-        pendingHigh &= legs >>> (Long.SIZE - Rank.FIRST_LEG)
-                | conditions << (Rank.FIRST_CONDITION - Long.SIZE)
-                | (legCount == 0 ? 1L << (Rank.ACCOUNT - Long.SIZE) : 0);
+        pendingLow &= Rank.getLowMaskOfShape(shape);
+        pendingHigh &= Rank.getHighMaskOfShape(shape);
     }
 
     public int getFailedRank() {
@@ -87,21 +86,6 @@ public class ReadSet {
         while (reads.hasRemaining()) {
             addRead(reads.readByte(), reads.readSignedVarint());
         }
-    }
-
-    /** Adds a passing read for each rank in a bit set. */
-    public void addPassedRanks(long lowMask, long highMask) {
-        pendingLow &= ~lowMask;
-        pendingHigh &= ~highMask;
-    }
-
-    public boolean hasFailure() {
-        return failure != NO_FAILURE;
-    }
-
-    /** Returns 0 while the shape is unknown. */
-    public int getShape() {
-        return shape;
     }
 
     /** Waits for every rank again. */

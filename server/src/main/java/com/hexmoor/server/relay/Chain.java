@@ -1,12 +1,9 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.Bounds;
-import com.hexmoor.server.graph.Entry;
 import com.hexmoor.server.graph.LegRead;
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import static com.hexmoor.server.relay.RecordPool.NONE;
 
 /**
  * The undecided legs and checks of one account, as one replica published them. The inherited bounds hold the balance
@@ -14,55 +11,26 @@ import org.jspecify.annotations.Nullable;
  * decided, its amount widens the bounds.
  */
 final class Chain extends Bounds {
-    /** One leg or condition. */
-    static final class Link {
-        final Chain chain;
-        final PendingOperation operation;
-        final long amount;
-        final long minimum;
-        final long maximum;
-        final byte rank;
-
-        /** The code with which the check fails, or {@link Entry#SETTLED}. */
-        byte code;
-
-        /** The committed amounts between the previous link and this one. */
-        long delta;
-
-        boolean isInBounds;
-
-        @Nullable
-        Link nextInChain;
-
-        @Nullable
-        Link nextOfOperation;
-
-        Link(Chain chain, PendingOperation operation, long amount, int rank, int code, long minimum, long maximum) {
-            this.chain = chain;
-            this.operation = operation;
-            this.amount = amount;
-            this.rank = (byte) rank;
-            this.code = (byte) code;
-            this.minimum = minimum;
-            this.maximum = maximum;
-        }
-    }
-
     boolean isScheduled;
     boolean isWatched;
     boolean isDiscarded;
 
-    private @Nullable Link head;
-    private @Nullable Link tail;
+    private final ChainLinks links;
+    private int head = NONE;
+    private int tail = NONE;
 
     /** The committed amounts after the last link. */
     private long tailDelta;
 
-    private long headPositionAtRescan;
+    private boolean hasAdvancedSinceRescan = true;
     private boolean hasChangedSinceRescan;
 
+    Chain(ChainLinks links) {
+        this.links = links;
+    }
+
     boolean isBlocked() {
-        return head != null;
+        return head != NONE;
     }
 
     void appendCommitted(long amount) {
@@ -70,115 +38,123 @@ final class Chain extends Bounds {
     }
 
     /** Returns whether link is the head, so that the chain may advance. */
-    boolean appendLink(Link link) {
-        link.delta = tailDelta;
+    boolean appendLink(int link) {
+        links.setDelta(link, tailDelta);
         tailDelta = 0;
-        link.nextOfOperation = link.operation.firstLink;
-        link.operation.firstLink = link;
         hasChangedSinceRescan = true;
-        Link previous = tail;
+        int previous = tail;
         tail = link;
-        if (previous == null) {
+        if (previous == NONE) {
             head = link;
             return true;
         }
-        previous.nextInChain = link;
+        links.setNextInChain(previous, link);
         return false;
     }
 
     /** Notes that link's operation has committed or cannot commit, and returns whether the chain may advance. */
-    boolean resolveLink(Link link, boolean committed) {
+    boolean resolveLink(int link, boolean committed) {
         hasChangedSinceRescan = true;
-        if (!link.isInBounds) {
-            return link.equals(head);
+        if (links.getState(link) != ChainLinks.IN_BOUNDS) {
+            return link == head;
         }
-        link.isInBounds = false;
-        decide(link.amount, committed);
-        return head != null;
+        links.setState(link, ChainLinks.DETACHED);
+        decide(links.getAmount(link), committed);
+        return head != NONE;
     }
 
     /** Settles checks from the head on, and passes onRead each operation that gets a read. */
-    void advance(Consumer<PendingOperation> onRead) {
-        for (Link link = head; link != null; link = head) {
-            addCommitted(link.delta);
-            link.delta = 0;
+    void advance(IntConsumer onRead) {
+        for (int link = head; link != NONE; link = head) {
+            addCommitted(links.getDelta(link));
             if (!settleCheck(link, this, onRead)) {
+                links.setDelta(link, 0);
                 return;
             }
-            link.isInBounds = addAmount(link, this);
-            head = link.nextInChain;
-            // A link that has reached the old generation must not keep its successors alive.
-            link.nextInChain = null;
+            head = links.getNextInChain(link);
+            hasAdvancedSinceRescan = true;
+            dequeueLink(link, addAmount(link, this) ? ChainLinks.IN_BOUNDS : ChainLinks.DETACHED);
         }
-        tail = null;
+        tail = NONE;
     }
 
     /**
      * If the head has not moved since the last call, settles what the bounds allow behind it and removes the links of
      * decided operations. Returns the number of links visited.
      */
-    int rescan(Bounds bounds, Consumer<PendingOperation> onRead) {
-        Link previous = Objects.requireNonNull(head);
-        boolean isStalled = previous.operation.position == headPositionAtRescan;
-        headPositionAtRescan = previous.operation.position;
+    int rescan(Bounds bounds, IntConsumer onRead) {
+        boolean isStalled = !hasAdvancedSinceRescan;
+        hasAdvancedSinceRescan = false;
         if (!isStalled || !hasChangedSinceRescan) {
             return 0;
         }
         hasChangedSinceRescan = false;
         bounds.copyFrom(this);
-        addAmount(previous, bounds);
+        addAmount(head, bounds);
         int visitedCount = 0;
         long removedDelta = 0;
-        for (Link link = previous.nextInChain; link != null; link = previous.nextInChain, visitedCount++) {
-            bounds.addCommitted(link.delta);
+        tail = head;
+        for (int link = links.getNextInChain(tail); link != NONE; link = links.getNextInChain(tail), visitedCount++) {
+            bounds.addCommitted(links.getDelta(link));
             settleCheck(link, bounds, onRead);
             addAmount(link, bounds);
-            link.delta += removedDelta;
-            if (link.operation.outcome == Outcome.UNDECIDED) {
-                removedDelta = 0;
-                previous = link;
+            removedDelta += links.getDelta(link);
+            if (links.getOperation(link) == NONE) {
+                removedDelta += links.getAmount(link);
+                links.setNextInChain(tail, links.getNextInChain(link));
+                links.releaseRecord(link);
             } else {
-                removedDelta = link.delta + (link.operation.outcome == Outcome.COMMITTED ? link.amount : 0);
-                previous.nextInChain = link.nextInChain;
+                links.setDelta(link, removedDelta);
+                removedDelta = 0;
+                tail = link;
             }
         }
-        tail = previous;
         tailDelta += removedDelta;
         return visitedCount;
     }
 
     void discard() {
         isDiscarded = true;
-        head = null;
-        tail = null;
+        for (int link = head; link != NONE; link = head) {
+            head = links.getNextInChain(link);
+            dequeueLink(link, ChainLinks.DETACHED);
+        }
+        tail = NONE;
+    }
+
+    private void dequeueLink(int link, int state) {
+        if (links.getOperation(link) == NONE) {
+            links.releaseRecord(link);
+        } else {
+            links.setState(link, state);
+        }
     }
 
     /** Returns false if the operation needs the check, and bounds cannot settle it. */
-    private static boolean settleCheck(Link link, Bounds bounds, Consumer<PendingOperation> onRead) {
-        PendingOperation operation = link.operation;
-        if (link.code == Entry.SETTLED
-                || operation.outcome != Outcome.UNDECIDED
-                || link.rank >= operation.getFailedRank()) {
+    private boolean settleCheck(int link, Bounds bounds, IntConsumer onRead) {
+        int operation = links.getOperation(link);
+        if (links.isSettled(link) || links.getRank(link) >= links.operations.getFailedRank(operation)) {
             return true;
         }
-        long read = bounds.evaluate(link.minimum, link.maximum, link.code, false);
+        long read = links.evaluateCheck(link, bounds);
         if (read == LegRead.UNSETTLED) {
             return false;
         }
-        link.code = Entry.SETTLED;
-        operation.addRead(link.rank, read);
+        links.setSettled(link);
+        links.operations.addRead(operation, links.getRank(link), read);
         onRead.accept(operation);
         return true;
     }
 
     /** Returns whether the amount was added as undecided. */
-    private static boolean addAmount(Link link, Bounds bounds) {
-        PendingOperation operation = link.operation;
-        if (operation.outcome == Outcome.UNDECIDED && !operation.hasFailure()) {
-            bounds.addUndecided(link.amount);
+    private boolean addAmount(int link, Bounds bounds) {
+        int operation = links.getOperation(link);
+        if (operation == NONE) {
+            bounds.addCommitted(links.getAmount(link));
+        } else if (!links.operations.hasFailure(operation)) {
+            bounds.addUndecided(links.getAmount(link));
             return true;
         }
-        bounds.addCommitted(operation.outcome == Outcome.COMMITTED ? link.amount : 0);
         return false;
     }
 }

@@ -1,5 +1,8 @@
 package com.hexmoor.server.relay;
 
+import java.util.function.IntConsumer;
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
@@ -41,12 +44,12 @@ final class Evaluator extends Exchange {
     /** The chains that have been blocked since the last rescan. */
     private final List<Chain> watchedChains = new ArrayList<>();
 
-    private final Consumer<PendingOperation> onRead = this::updateOperation;
+    private final ChainLinks links = new ChainLinks(operations);
+    private final IntConsumer onRead = this::updateOperation;
     private final RecordPrefetcher prefetcher = new RecordPrefetcher(table, this);
     private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter expandedReads = new ByteWriter();
-    private long linkCount;
     private boolean hasDiscardedLinks;
     private boolean hasIncompleteChains;
     private long nextRescanNanos;
@@ -82,7 +85,7 @@ final class Evaluator extends Exchange {
 
     /** Returns true once, if chains lack links or outcomes and the replicas should now publish them again. */
     boolean pollRestartRequest() {
-        boolean isDue = hasIncompleteChains && linkCount <= maxLinkCount / 4;
+        boolean isDue = hasIncompleteChains && links.getRecordCount() <= maxLinkCount / 4;
         hasIncompleteChains &= !isDue;
         return isDue;
     }
@@ -108,7 +111,7 @@ final class Evaluator extends Exchange {
         super.evictExpired();
         // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it
         // knows.
-        hasIncompleteChains |= table.listExpiredOperations().stream().anyMatch(operation -> operation.getShape() == 0);
+        hasIncompleteChains |= table.listExpiredOperations().stream().anyMatch(operation -> !operations.hasShape(operation));
     }
 
     @Override
@@ -116,8 +119,8 @@ final class Evaluator extends Exchange {
         if (isFinal(position)) {
             return;
         }
-        PendingOperation operation = table.findOperation(position);
-        if (operation == null) {
+        int operation = table.findOperation(position);
+        if (operation == NONE) {
             table.setOutcome(position, outcome);
         } else {
             forwardOutcome(operation, outcome);
@@ -130,17 +133,18 @@ final class Evaluator extends Exchange {
 
     @Override
     public void onMerged(long position, int pendingParticipants, long tightestRead) {
-        PendingOperation operation = table.findOperation(position);
-        int added = operation == null ? 0 : operation.addPassedParticipants(~pendingParticipants, tightestRead);
-        if (operation == null || added == 0) {
+        int operation = table.findOperation(position);
+        int added = operation == NONE ? 0 : operations.addPassedParticipants(operation, ~pendingParticipants, tightestRead);
+        if (added == 0) {
             return;
         }
         if (!evaluates) {
             forwardPassedReads(operation, added);
-        } else if (operation.pendingParticipants == 0) {
-            feeds.forwardMergedRead(operation, operation.tightestRead);
+        } else if (operations.getPendingParticipants(operation) == 0) {
+            long mergedRead = operations.getTightestRead(operation);
+            feeds.forwardMergedRead(operations, operation, mergedRead);
             if (hasLeaves) {
-                leafResults.addPassed(position, ResultStream.ALL_PARTICIPANTS, operation.tightestRead);
+                leafResults.addPassed(position, ResultStream.ALL_PARTICIPANTS, mergedRead);
             }
             finishOperation(operation, Outcome.COMMITTED, 0, 0);
             router.routeOutcome(position, Outcome.COMMITTED, 0, 0);
@@ -148,17 +152,23 @@ final class Evaluator extends Exchange {
             if (hasLeaves && source == Source.REPLICA) {
                 scheduleMerge(operation);
             }
+            operations.addPassedReads(operation, added);
             updateOperation(operation);
         }
     }
 
     @Override
+    public void onPassed(long position, int participantIndex, long tightestRead) {
+        onMerged(position, ~(1 << participantIndex), tightestRead);
+    }
+
+    @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        if (table.findOutcome(position) != Outcome.UNDECIDED) {
+        int operation = table.getOrCreateOperation(position);
+        if (operation == NONE) {
             return;
         }
-        PendingOperation operation = table.getOrCreateOperation(position);
-        operation.addLedger(ledger);
+        operations.addLedger(operation, ledger);
         if (!evaluates) {
             forwardReads(operation, ledger, bytes, offset, length);
             return;
@@ -168,7 +178,7 @@ final class Evaluator extends Exchange {
             int rank = reader.readByte();
             long read = reader.readSignedVarint();
             hasFailure |= LegRead.isFailure(read);
-            operation.addRead(rank, read);
+            operations.addRead(operation, rank, read);
         }
         // The outcome follows, and only a failure is worth knowing sooner: it releases bounds.
         if (hasFailure) {
@@ -180,23 +190,23 @@ final class Evaluator extends Exchange {
     @Override
     public void onChainLink(
             long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        if (!chains.acceptsLinks || (linkCount >= maxLinkCount && !reclaimLinks())) {
+        if (!chains.acceptsLinks || (links.getRecordCount() >= maxLinkCount && !reclaimLinks())) {
             return;
         }
         receivedLinkCount++;
         Chain chain = chains.byAccount.get(account);
         if (chain == null) {
-            chain = new Chain();
+            chain = new Chain(links);
             chains.byAccount.put(account, chain);
         }
-        int outcome = table.findOutcome(position);
-        chain.appendCommitted(outcome == Outcome.COMMITTED ? delta + amount : delta);
-        if (outcome == Outcome.UNDECIDED) {
-            linkCount++;
-            PendingOperation operation = table.getOrCreateOperation(position);
-            if (chain.appendLink(new Chain.Link(chain, operation, amount, rank, code, minimum, maximum))) {
-                scheduleChain(chain);
-            }
+        int operation = table.getOrCreateOperation(position);
+        if (operation == NONE) {
+            chain.appendCommitted(table.findOutcome(position) == Outcome.COMMITTED ? delta + amount : delta);
+            return;
+        }
+        chain.appendCommitted(delta);
+        if (chain.appendLink(links.createLink(chain, operation, amount, rank, code, minimum, maximum))) {
+            scheduleChain(chain);
         }
     }
 
@@ -218,36 +228,43 @@ final class Evaluator extends Exchange {
         table.evictIfFull();
     }
 
-    private void updateOperation(PendingOperation operation) {
-        int outcome = operation.decide();
+    private void updateOperation(int operation) {
+        int outcome = operations.computeOutcome(operation);
         if (outcome != Outcome.UNDECIDED) {
+            router.routeOutcome(operations.getPosition(operation), outcome, 0, 0);
             forwardOutcome(operation, outcome);
             finishOperation(operation, outcome, 0, 0);
-            router.routeOutcome(operation.position, outcome, 0, 0);
-        } else if (operation.hasFailure()) {
-            resolveLinks(operation, false);
-        }
-    }
-
-    private void finishOperation(
-            PendingOperation operation, int outcome, long originalPosition, long originalTimeMillis) {
-        recordOutcome(operation.position, operation, outcome);
-        linkCount -= resolveLinks(operation, outcome == Outcome.COMMITTED);
-        operation.firstLink = null;
-        if (source != Source.OTHER_ZONE && operation.ledgers.length > 1) {
-            sharedOutcomes.addOutcome(operation.position, outcome, originalPosition, originalTimeMillis);
-        }
-    }
-
-    /** Returns the number of links. */
-    private int resolveLinks(PendingOperation operation, boolean committed) {
-        int count = 0;
-        for (Chain.Link link = operation.firstLink; link != null; link = link.nextOfOperation, count++) {
-            if (link.chain.resolveLink(link, committed)) {
-                scheduleChain(link.chain);
+        } else if (operations.hasFailure(operation)) {
+            for (int link = operations.getFirstLink(operation); link != NONE; link = links.getNextOfOperation(link)) {
+                resolveLink(link, false);
             }
         }
-        return count;
+    }
+
+    /** Ends the validity of the handle operation. */
+    private void finishOperation(int operation, int outcome, long originalPosition, long originalTimeMillis) {
+        boolean committed = outcome == Outcome.COMMITTED;
+        for (int link = operations.getFirstLink(operation), next; link != NONE; link = next) {
+            next = links.getNextOfOperation(link);
+            resolveLink(link, committed);
+            if (links.getState(link) == ChainLinks.QUEUED) {
+                links.setDecided(link, committed);
+            } else {
+                links.releaseRecord(link);
+            }
+        }
+        long position = operations.getPosition(operation);
+        if (source != Source.OTHER_ZONE && operations.getParticipantCount(operation) > 1) {
+            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
+        recordOutcome(position, operation, outcome);
+    }
+
+    private void resolveLink(int link, boolean committed) {
+        Chain chain = links.getChain(link);
+        if (chain.resolveLink(link, committed)) {
+            scheduleChain(chain);
+        }
     }
 
     private void scheduleChain(Chain chain) {
@@ -274,49 +291,37 @@ final class Evaluator extends Exchange {
         if (hasDiscardedLinks) {
             removeDiscardedLinks();
         }
-        chains.acceptsLinks = linkCount < maxLinkCount;
+        chains.acceptsLinks = links.getRecordCount() < maxLinkCount;
         hasIncompleteChains |= !chains.acceptsLinks;
         return chains.acceptsLinks;
     }
 
     private void removeDiscardedLinks() {
         hasDiscardedLinks = false;
-        for (PendingOperation operation : table.listOperations()) {
-            Chain.Link link = operation.firstLink;
-            operation.firstLink = null;
-            for (Chain.Link next; link != null; link = next) {
-                next = link.nextOfOperation;
-                if (link.chain.isDiscarded) {
-                    linkCount--;
-                } else {
-                    link.nextOfOperation = operation.firstLink;
-                    operation.firstLink = link;
-                }
-            }
-        }
+        table.listOperations().forEachInt(links::removeDiscardedLinks);
     }
 
-    private void forwardOutcome(PendingOperation operation, int outcome) {
-        if (operation.ledgers.length > 1) {
-            feeds.forwardOutcome(operation, outcome);
+    private void forwardOutcome(int operation, int outcome) {
+        if (operations.getParticipantCount(operation) > 1) {
+            feeds.forwardOutcome(operations, operation, outcome);
             if (hasLeaves && !Outcome.isDuplicate(outcome)) {
-                leafResults.addOutcome(operation.position, outcome, 0, 0);
+                leafResults.addOutcome(operations.getPosition(operation), outcome, 0, 0);
             }
         }
     }
 
-    private void forwardReads(PendingOperation operation, int ledger, byte[] bytes, int offset, int length) {
-        feeds.forwardReads(operation, ledger, bytes, offset, length);
+    private void forwardReads(int operation, int ledger, byte[] bytes, int offset, int length) {
+        feeds.forwardReads(operations, operation, ledger, bytes, offset, length);
         if (hasLeaves) {
-            leafResults.addReads(operation.position, ledger, bytes, offset, length);
+            leafResults.addReads(operations.getPosition(operation), ledger, bytes, offset, length);
         }
     }
 
-    private void forwardPassedReads(PendingOperation operation, int participants) {
+    private void forwardPassedReads(int operation, int participants) {
         for (int remaining = participants; remaining != 0; remaining &= remaining - 1) {
             int index = Integer.numberOfTrailingZeros(remaining);
-            operation.writePassedReads(index, expandedReads.clear());
-            forwardReads(operation, operation.ledgers[index], expandedReads.getArray(), 0, expandedReads.getLength());
+            operations.writePassedReads(operation, index, expandedReads.clear());
+            forwardReads(operation, operations.getLedger(operation, index), expandedReads.getArray(), 0, expandedReads.getLength());
         }
     }
 }

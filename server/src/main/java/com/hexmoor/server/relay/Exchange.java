@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.wire.Batch;
@@ -17,11 +19,12 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
     final OperationTable table;
+    final PendingOperations operations;
     final Feeds feeds;
     final OutcomeRouter router;
 
-    /** The operations for which a participant has passed since the last {@link #drainMerges}. */
-    private final List<PendingOperation> unsentMerges = new ArrayList<>();
+    /** The positions for which a participant has passed since the last {@link #drainMerges}. */
+    private final LongArrayList unsentMerges = new LongArrayList();
 
     /** Whether an operation outside the window has been decided since the last expiry. */
     private boolean hasDecidedExpired;
@@ -30,6 +33,7 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
 
     Exchange(OperationTable table, Feeds feeds, OutcomeRouter router) {
         this.table = table;
+        operations = table.operations;
         this.feeds = feeds;
         this.router = router;
     }
@@ -37,7 +41,7 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     final void addBatch(Batch batch, SlicedBatch sliced) {
         table.advanceTo(batch.end().position());
         router.addBatch(batch);
-        sliced.multiLedgerOperations.forEach(table::addOperation);
+        sliced.multiLedgerOperations.forEachInt(operation -> table.addOperation(operations.copyOperation(sliced.operations, operation)));
         table.evictIfFull();
     }
 
@@ -62,18 +66,19 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
         return !unsentMerges.isEmpty();
     }
 
-    final void scheduleMerge(PendingOperation operation) {
-        if (!operation.hasUnsentMerge) {
-            operation.hasUnsentMerge = true;
-            unsentMerges.add(operation);
+    final void scheduleMerge(int operation) {
+        if (!operations.hasUnsentMerge(operation)) {
+            operations.setUnsentMerge(operation, true);
+            unsentMerges.addLong(operations.getPosition(operation));
         }
     }
 
     final void drainMerges() {
         for (int index = 0; index < unsentMerges.size(); index++) {
-            PendingOperation operation = unsentMerges.get(index);
-            operation.hasUnsentMerge = false;
-            if (operation.outcome == Outcome.UNDECIDED) {
+            int operation = table.findOperation(unsentMerges.getLong(index));
+            // An operation that was evicted and created again has no participant pending, which would mean a commit.
+            if (operation != NONE && operations.hasUnsentMerge(operation)) {
+                operations.setUnsentMerge(operation, false);
                 sendMerge(operation);
             }
         }
@@ -81,10 +86,10 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     }
 
     /** The gateway joins the merges of all relays, so that a commit need not wait for the hop to the root. */
-    void sendMerge(PendingOperation operation) {
-        ResultStream results = router.findResults(operation.position);
+    void sendMerge(int operation) {
+        ResultStream results = router.findResults(operations.getPosition(operation));
         if (results != null) {
-            results.addMerged(operation.position, operation.pendingParticipants, LegRead.PASSED);
+            results.addMerged(operations.getPosition(operation), operations.getPendingParticipants(operation), LegRead.PASSED);
         }
     }
 
@@ -114,15 +119,14 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     }
 
     /** Stores an outcome, removes its operation if the table has it, and answers the repeats that wait for it. */
-    final void recordOutcome(long position, @Nullable PendingOperation operation, int outcome) {
-        table.setOutcome(position, outcome);
-        if (operation == null) {
-            return;
+    final void recordOutcome(long position, int operation, int outcome) {
+        LongArrayList repeats = null;
+        if (operation != NONE) {
+            repeats = table.removeRepeats(operation);
+            table.removeOperation(operation);
+            hasDecidedExpired |= !table.isInWindow(position);
         }
-        operation.outcome = (short) outcome;
-        table.removeOperation(operation);
-        hasDecidedExpired |= !table.isInWindow(position);
-        LongArrayList repeats = operation.repeats;
+        table.setOutcome(position, outcome);
         for (int index = 0; repeats != null && index < repeats.size(); index += 2) {
             router.routeOutcome(
                     repeats.getLong(index), Outcome.resolveRepeat(outcome), position, repeats.getLong(index + 1));

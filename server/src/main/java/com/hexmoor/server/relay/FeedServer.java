@@ -170,7 +170,7 @@ final class FeedServer {
             return;
         }
         replica.recordExecution(publication.position(), context.stages(), nowNanos);
-        context.stages().onPublication(replica.ledger, publication.position(), nowNanos);
+        context.stages().onPublication(exchange.table, replica.ledger, publication.position(), nowNanos);
         replica.heldPublications.add(publication, nowNanos);
         if (!applyHeldPublications(replica)) {
             holding.add(replica);

@@ -80,34 +80,37 @@ final class Feeds {
     }
 
     /** Each participant finds a duplicate's outcome in its own history, so that is not forwarded. */
-    void forwardOutcome(PendingOperation operation, int outcome) {
+    void forwardOutcome(PendingOperations operations, int operation, int outcome) {
         if (Outcome.isDuplicate(outcome)) {
             return;
         }
-        for (int participant : operation.ledgers) {
-            for (ReplicaPeer replica : getReplicas(participant)) {
-                if (replica.needsResult(operation.position)) {
-                    replica.results.addOutcome(operation.position, outcome, 0, 0);
+        long position = operations.getPosition(operation);
+        for (int index = 0; index < operations.getParticipantCount(operation); index++) {
+            for (ReplicaPeer replica : getReplicas(operations.getLedger(operation, index))) {
+                if (replica.needsResult(position)) {
+                    replica.results.addOutcome(position, outcome, 0, 0);
                 }
             }
         }
     }
 
-    void forwardMergedRead(PendingOperation operation, long tightestRead) {
-        for (int participant : operation.ledgers) {
-            for (ReplicaPeer replica : getReplicas(participant)) {
-                if (replica.needsResult(operation.position)) {
-                    replica.results.addPassed(operation.position, ResultStream.ALL_PARTICIPANTS, tightestRead);
+    void forwardMergedRead(PendingOperations operations, int operation, long tightestRead) {
+        long position = operations.getPosition(operation);
+        for (int index = 0; index < operations.getParticipantCount(operation); index++) {
+            for (ReplicaPeer replica : getReplicas(operations.getLedger(operation, index))) {
+                if (replica.needsResult(position)) {
+                    replica.results.addPassed(position, ResultStream.ALL_PARTICIPANTS, tightestRead);
                 }
             }
         }
     }
 
-    void forwardReads(PendingOperation operation, int ledger, byte[] bytes, int offset, int length) {
-        for (int participant : operation.ledgers) {
-            for (ReplicaPeer replica : getReplicas(participant)) {
-                if (replica.needsResult(operation.position)) {
-                    replica.results.addReads(operation.position, ledger, bytes, offset, length);
+    void forwardReads(PendingOperations operations, int operation, int ledger, byte[] bytes, int offset, int length) {
+        long position = operations.getPosition(operation);
+        for (int index = 0; index < operations.getParticipantCount(operation); index++) {
+            for (ReplicaPeer replica : getReplicas(operations.getLedger(operation, index))) {
+                if (replica.needsResult(position)) {
+                    replica.results.addReads(position, ledger, bytes, offset, length);
                 }
             }
         }

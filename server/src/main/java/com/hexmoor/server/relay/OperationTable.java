@@ -1,51 +1,52 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.Outcome;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import static com.hexmoor.server.relay.RecordPool.NONE;
 
 /** The outcomes of a window of recent positions, and the operations that are undecided, whatever their age. */
 final class OperationTable {
-    /** An operation with four participants, and its arrays. */
-    private static final int OPERATION_BYTES = 224;
+    /** A record, and the spare capacity of its pool. */
+    private static final int RECORD_BUDGET_BYTES = 2 * PendingOperations.RECORD_BYTES;
 
-    private static final int PARTICIPANT_BYTES = 20;
     private static final int REPEAT_BYTES = 32;
+
+    final PendingOperations operations = new PendingOperations();
 
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
-    private final @Nullable PendingOperation[] prefetched = new PendingOperation[RecordPrefetcher.GROUP_SIZE];
-    private final short[] outcomes;
+    private final int[] prefetched = new int[RecordPrefetcher.GROUP_SIZE];
     private final long maxBytes;
 
-    /** The operations in the window, by the low bits of their positions. */
-    private final @Nullable PendingOperation[] slots;
+    /** By the low bits of a position in the window: its operation if that is positive, or else its negated outcome. */
+    private final int[] slots;
 
-    /** The operations outside the window. */
-    private final Long2ObjectHashMap<PendingOperation> expiredOperations = new Long2ObjectHashMap<>();
+    /** The operations outside the window, by position. */
+    private final Long2LongHashMap expiredOperations = new Long2LongHashMap(NONE);
+
+    /** By operation: the position of each repeat that waits for its outcome, and then the operation's batch time. */
+    private final Int2ObjectHashMap<LongArrayList> repeats = new Int2ObjectHashMap<>();
 
     private long floorPosition;
     private long headPosition;
     private int operationCount;
+    private long repeatCount;
 
     /** slots has no operation at or below this position, which is at least floorPosition. */
     private long emptyThroughPosition;
-
-    /** The bytes of repeats, and of participants after the fourth. */
-    private long extraBytes;
 
     private long evictionBytes;
     private long evictedPosition;
 
     OperationTable(long startPosition, RelayLimits limits) {
-        outcomes = new short[limits.windowPositions()];
-        slots = new PendingOperation[outcomes.length];
+        slots = new int[limits.windowPositions()];
         maxBytes = limits.operationBytes();
         evictionBytes = maxBytes;
         floorPosition = startPosition;
@@ -63,111 +64,126 @@ final class OperationTable {
 
     /** Extends the window through endPosition, with every new position undecided. */
     void advanceTo(long endPosition) {
-        floorPosition = Math.max(floorPosition, endPosition - outcomes.length);
+        skipEmptySlots();
+        floorPosition = Math.max(floorPosition, endPosition - slots.length);
         while (emptyThroughPosition < floorPosition) {
             int slot = getSlot(++emptyThroughPosition);
-            PendingOperation expired = slots[slot];
-            if (expired != null) {
-                expiredOperations.put(expired.position, expired);
-                slots[slot] = null;
+            if (slots[slot] > 0) {
+                expiredOperations.put(emptyThroughPosition, slots[slot]);
+                slots[slot] = NONE;
             }
         }
         while (headPosition < endPosition) {
-            int index = (int) (headPosition + 1) & (outcomes.length - 1);
-            int count = (int) Math.min(endPosition - headPosition, outcomes.length - index);
-            Arrays.fill(outcomes, index, index + count, (short) Outcome.UNDECIDED);
+            int slot = getSlot(headPosition + 1);
+            int count = (int) Math.min(endPosition - headPosition, slots.length - slot);
+            Arrays.fill(slots, slot, slot + count, NONE);
             headPosition += count;
         }
     }
 
     /** Returns UNDECIDED also outside the window, and for an operation that committed as part of a range. */
     int findOutcome(long position) {
-        return isInWindow(position) ? outcomes[getSlot(position)] : Outcome.UNDECIDED;
+        return isInWindow(position) ? Math.max(-slots[getSlot(position)], Outcome.UNDECIDED) : Outcome.UNDECIDED;
     }
 
+    /** The table must have no operation at position. */
     void setOutcome(long position, int outcome) {
         if (isInWindow(position)) {
-            outcomes[getSlot(position)] = (short) outcome;
+            slots[getSlot(position)] = -outcome;
         }
     }
 
-    @Nullable
-    PendingOperation findOperation(long position) {
-        return isInWindow(position) ? slots[getSlot(position)] : expiredOperations.get(position);
+    /** Returns the operation at position, or NONE. */
+    int findOperation(long position) {
+        return isInWindow(position) ? Math.max(slots[getSlot(position)], NONE) : (int) expiredOperations.get(position);
     }
 
     /** Loads the operations at the first count positions into the processor's cache. */
     void prefetchOperations(long[] positions, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetched[index] = Math.max(slots[getSlot(positions[index])], NONE);
+        }
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            prefetched[index] = slots[getSlot(positions[index])];
-            sum += outcomes[getSlot(positions[index])];
-        }
-        for (int index = 0; index < count; index++) {
-            PendingOperation operation = prefetched[index];
-            if (operation != null) {
-                sum += operation.loadLines();
-            }
+            sum += operations.loadLines(prefetched[index]);
         }
         prefetchSum += sum;
     }
 
-    PendingOperation getOrCreateOperation(long position) {
-        PendingOperation operation = findOperation(position);
-        if (operation == null) {
-            operation = new PendingOperation(position);
+    /** Returns NONE if the table has an outcome at position. */
+    int getOrCreateOperation(long position) {
+        int operation = findOperation(position);
+        if (operation == NONE && findOutcome(position) == Outcome.UNDECIDED) {
+            operation = operations.createOperation(position);
             addOperation(operation);
         }
         return operation;
     }
 
-    void addOperation(PendingOperation operation) {
-        if (isInWindow(operation.position)) {
-            slots[getSlot(operation.position)] = operation;
-            emptyThroughPosition = Math.min(emptyThroughPosition, operation.position - 1);
+    void addOperation(int operation) {
+        long position = operations.getPosition(operation);
+        if (isInWindow(position)) {
+            slots[getSlot(position)] = operation;
+            emptyThroughPosition = Math.min(emptyThroughPosition, position - 1);
         } else {
-            expiredOperations.put(operation.position, operation);
+            expiredOperations.put(position, operation);
         }
         operationCount++;
-        extraBytes += getExtraBytes(operation);
     }
 
-    void addRepeat(PendingOperation original, long position, long originalTimeMillis) {
-        if (original.repeats == null) {
-            original.repeats = new LongArrayList();
+    void addRepeat(int original, long position, long originalTimeMillis) {
+        operations.setRepeats(original, true);
+        LongArrayList waiting = repeats.computeIfAbsent(original, (int _) -> new LongArrayList());
+        waiting.addLong(position);
+        waiting.addLong(originalTimeMillis);
+        repeatCount++;
+    }
+
+    /** Removes and returns the position of each repeat of operation, each followed by the operation's batch time. */
+    @Nullable
+    LongArrayList removeRepeats(int operation) {
+        if (!operations.hasRepeats(operation)) {
+            return null;
         }
-        original.repeats.addLong(position);
-        original.repeats.addLong(originalTimeMillis);
-        extraBytes += REPEAT_BYTES;
+        operations.setRepeats(operation, false);
+        LongArrayList removed = Objects.requireNonNull(repeats.remove(operation));
+        repeatCount -= removed.size() / 2;
+        return removed;
     }
 
-    void removeOperation(PendingOperation operation) {
-        if (isInWindow(operation.position)) {
-            slots[getSlot(operation.position)] = null;
+    /** Ends the validity of the handle operation. */
+    void removeOperation(int operation) {
+        long position = operations.getPosition(operation);
+        if (isInWindow(position)) {
+            slots[getSlot(position)] = NONE;
         } else {
-            expiredOperations.remove(operation.position);
+            expiredOperations.remove(position);
         }
         operationCount--;
-        extraBytes = Math.max(0, extraBytes - getExtraBytes(operation));
+        removeRepeats(operation);
+        operations.releaseOperation(operation);
     }
 
-    /** Returns a copy, in no particular order. */
-    List<PendingOperation> listOperations() {
-        var operations = new ArrayList<PendingOperation>(expiredOperations.values());
-        while (emptyThroughPosition < headPosition && slots[getSlot(emptyThroughPosition + 1)] == null) {
-            emptyThroughPosition++;
-        }
-        for (long position = emptyThroughPosition + 1; operations.size() < operationCount; position++) {
-            PendingOperation operation = slots[getSlot(position)];
-            if (operation != null) {
-                operations.add(operation);
+    /** Returns the operations in position order. */
+    IntArrayList listOperations() {
+        IntArrayList listed = listExpiredOperations();
+        skipEmptySlots();
+        for (long position = emptyThroughPosition + 1; listed.size() < operationCount; position++) {
+            if (slots[getSlot(position)] > 0) {
+                listed.addInt(slots[getSlot(position)]);
             }
         }
-        return operations;
+        return listed;
     }
 
-    List<PendingOperation> listExpiredOperations() {
-        return new ArrayList<>(expiredOperations.values());
+    /** Returns the operations outside the window, in position order. */
+    IntArrayList listExpiredOperations() {
+        var listed = new IntArrayList();
+        expiredOperations.keySet().stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .forEach(position -> listed.addInt(findOperation(position)));
+        return listed;
     }
 
     /** Returns a position above which the table has kept every undecided operation. */
@@ -177,11 +193,11 @@ final class OperationTable {
 
     /** Removes the operations outside the window that no chain names. */
     void evictExpired() {
-        for (PendingOperation operation : listExpiredOperations()) {
-            if (operation.firstLink == null) {
+        listExpiredOperations().forEachInt(operation -> {
+            if (operations.getFirstLink(operation) == NONE) {
                 removeOperation(operation);
             }
-        }
+        });
     }
 
     /** Above the budget, removes the oldest operations that no chain names until half of the budget is free. */
@@ -189,28 +205,30 @@ final class OperationTable {
         if (getByteCount() <= evictionBytes) {
             return;
         }
-        List<PendingOperation> operations = listOperations();
-        operations.sort(Comparator.comparingLong(operation -> operation.position));
-        for (int index = 0; index < operations.size() && getByteCount() > maxBytes / 2; index++) {
-            PendingOperation operation = operations.get(index);
-            removeOperation(operation);
-            evictedPosition = Math.max(evictedPosition, operation.position);
-            if (operation.firstLink != null) {
-                operation.repeats = null;
-                addOperation(operation);
+        IntArrayList listed = listOperations();
+        for (int index = 0; index < listed.size() && getByteCount() > maxBytes / 2; index++) {
+            int operation = listed.getInt(index);
+            evictedPosition = Math.max(evictedPosition, operations.getPosition(operation));
+            removeRepeats(operation);
+            if (operations.getFirstLink(operation) == NONE) {
+                removeOperation(operation);
             }
         }
         // The operations that chains name count toward the limit on links.
         evictionBytes = Math.max(maxBytes, getByteCount() + maxBytes / 2);
     }
 
-    private long getByteCount() {
-        return (long) operationCount * OPERATION_BYTES + extraBytes;
+    /** Visits slots while they are still in the processor's cache, so that their expiry need not. */
+    private void skipEmptySlots() {
+        long position = emptyThroughPosition;
+        while (position < headPosition && slots[getSlot(position + 1)] <= 0) {
+            position++;
+        }
+        emptyThroughPosition = position;
     }
 
-    private static long getExtraBytes(PendingOperation operation) {
-        long repeatCount = operation.repeats == null ? 0 : operation.repeats.size() / 2;
-        return Math.max(0L, operation.ledgers.length - 4) * PARTICIPANT_BYTES + repeatCount * REPEAT_BYTES;
+    private long getByteCount() {
+        return (long) operations.getRecordCount() * RECORD_BUDGET_BYTES + repeatCount * REPEAT_BYTES;
     }
 
     private int getSlot(long position) {

@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.wire.ResultStream;
@@ -28,18 +30,18 @@ final class ReadMerger extends Exchange {
     }
 
     @Override
-    void sendMerge(PendingOperation operation) {
+    void sendMerge(int operation) {
         super.sendMerge(operation);
-        merges.addMerged(operation.position, operation.pendingParticipants, operation.tightestRead);
+        merges.addMerged(operations.getPosition(operation), operations.getPendingParticipants(operation), operations.getTightestRead(operation));
     }
 
     @Override
     public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
         if (!isFinal(position)) {
             forwarded.addOutcome(position, outcome, originalPosition, originalTimeMillis);
-            PendingOperation operation = table.findOperation(position);
-            if (operation != null && operation.ledgers.length > 1) {
-                feeds.forwardOutcome(operation, outcome);
+            int operation = table.findOperation(position);
+            if (operation != NONE && operations.getParticipantCount(operation) > 1) {
+                feeds.forwardOutcome(operations, operation, outcome);
             }
             recordOutcome(position, operation, outcome);
             router.routeOutcome(position, outcome, originalPosition, originalTimeMillis);
@@ -48,7 +50,7 @@ final class ReadMerger extends Exchange {
 
     @Override
     public void onRepeat(long position, long originalPosition, long originalTimeMillis) {
-        if (table.findOperation(position) != null) {
+        if (table.findOperation(position) != NONE) {
             forwarded.addRepeat(position, originalPosition, originalTimeMillis);
         }
         super.onRepeat(position, originalPosition, originalTimeMillis);
@@ -56,8 +58,8 @@ final class ReadMerger extends Exchange {
 
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
-        PendingOperation operation = table.findOperation(position);
-        if (operation != null && operation.addPassedParticipants(1 << participantIndex, tightestRead) != 0) {
+        int operation = table.findOperation(position);
+        if (operation != NONE && operations.addPassedParticipants(operation, 1 << participantIndex, tightestRead) != 0) {
             scheduleMerge(operation);
         } else if (!isFinal(position)) {
             // The root may still have the operation's record.
@@ -67,8 +69,9 @@ final class ReadMerger extends Exchange {
 
     @Override
     public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-        if (!isFinal(position)) {
-            table.getOrCreateOperation(position).addLedger(ledger);
+        int operation = table.getOrCreateOperation(position);
+        if (operation != NONE) {
+            operations.addLedger(operation, ledger);
             forwarded.addReads(position, ledger, bytes, offset, length);
         }
     }
@@ -88,27 +91,27 @@ final class ReadMerger extends Exchange {
     private final class RootHandler implements ResultStream.Handler {
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-            PendingOperation operation = table.findOperation(position);
-            if (operation != null) {
-                feeds.forwardOutcome(operation, outcome);
+            int operation = table.findOperation(position);
+            if (operation != NONE) {
+                feeds.forwardOutcome(operations, operation, outcome);
             }
             recordOutcome(position, operation, outcome);
         }
 
         @Override
         public void onPassed(long position, int participantIndex, long tightestRead) {
-            PendingOperation operation = table.findOperation(position);
-            if (operation != null) {
-                feeds.forwardMergedRead(operation, tightestRead);
+            int operation = table.findOperation(position);
+            if (operation != NONE) {
+                feeds.forwardMergedRead(operations, operation, tightestRead);
             }
             recordOutcome(position, operation, Outcome.COMMITTED);
         }
 
         @Override
         public void onReads(long position, int ledger, byte[] bytes, int offset, int length) {
-            PendingOperation operation = table.findOperation(position);
-            if (operation != null) {
-                feeds.forwardReads(operation, ledger, bytes, offset, length);
+            int operation = table.findOperation(position);
+            if (operation != NONE) {
+                feeds.forwardReads(operations, operation, ledger, bytes, offset, length);
             }
         }
     }

@@ -26,7 +26,10 @@ final class SlicedBatch {
     }
 
     /** On a root all multi-ledger operations, and on a leaf those that name one of its ledgers. */
-    final List<PendingOperation> multiLedgerOperations = new ArrayList<>();
+    final IntArrayList multiLedgerOperations = new IntArrayList();
+
+    /** Holds those operations, in position order. */
+    final PendingOperations operations = new PendingOperations();
 
     /** The served ledgers that have operations. */
     final IntArrayList ledgers = new IntArrayList();
@@ -57,6 +60,7 @@ final class SlicedBatch {
         ledgers.forEachInt(ledger -> getRun(ledger).items.clear());
         ledgers.clear();
         multiLedgerOperations.clear();
+        operations.releaseAllRecords();
     }
 
     void copyRun(int ledger, long timeMillis, Slice target) {
@@ -86,12 +90,12 @@ final class SlicedBatch {
             }
         }
         if (participantCount > 1 && (isRoot || isServed)) {
-            var operation = new PendingOperation(position, participants, participantCount);
+            int operation = operations.createOperation(position, participants, participantCount);
             if (isRoot) {
                 Batch.decodeRecord(reader.wrap(bytes, offset, length), decoded);
-                operation.setChecks(decoded);
+                operations.setChecks(operation, decoded);
             }
-            multiLedgerOperations.add(operation);
+            multiLedgerOperations.addInt(operation);
         }
     }
 }

@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.server.runtime.Histogram;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
@@ -18,8 +20,8 @@ final class StageTimes {
 
     private final List<UnsentBatch> unsentBatches = new ArrayList<>();
 
-    /** One multi-ledger operation at a time is timed, so that the others cost nothing. */
-    private @Nullable PendingOperation sample;
+    /** One multi-ledger operation at a time is timed, so that the others cost nothing; 0 if none is. */
+    private long samplePosition;
 
     private long sampleFirstReadNanos;
 
@@ -34,8 +36,8 @@ final class StageTimes {
         long operationCount = batch.end().position() - batch.start().position();
         ticks.recordOperations(operationCount);
         unsentBatches.add(new UnsentBatch(receivedNanos, operationCount));
-        if (sample == null && !sliced.multiLedgerOperations.isEmpty()) {
-            sample = sliced.multiLedgerOperations.getLast();
+        if (samplePosition == 0 && !sliced.multiLedgerOperations.isEmpty()) {
+            samplePosition = sliced.operations.getPosition(sliced.multiLedgerOperations.getLast());
             sampleFirstReadNanos = 0;
         }
     }
@@ -53,21 +55,20 @@ final class StageTimes {
     }
 
     /** The exchange stage starts when the first participant's publication arrives. */
-    void onPublication(int ledger, long position, long nowNanos) {
-        if (sample != null && sampleFirstReadNanos == 0 && position >= sample.position) {
-            for (int participant : sample.ledgers) {
-                sampleFirstReadNanos = participant == ledger ? nowNanos : sampleFirstReadNanos;
-            }
+    void onPublication(OperationTable table, int ledger, long position, long nowNanos) {
+        if (samplePosition != 0 && sampleFirstReadNanos == 0 && position >= samplePosition) {
+            int operation = table.findOperation(samplePosition);
+            sampleFirstReadNanos = operation != NONE && table.operations.hasLedger(operation, ledger) ? nowNanos : 0;
         }
     }
 
     /** The exchange stage ends when the operation leaves table. */
     void updateExchange(OperationTable table, long nowNanos) {
-        if (sample != null && table.findOperation(sample.position) == null) {
+        if (samplePosition != 0 && table.findOperation(samplePosition) == NONE) {
             if (sampleFirstReadNanos != 0) {
                 exchange.recordDuration(nowNanos - sampleFirstReadNanos, 1);
             }
-            sample = null;
+            samplePosition = 0;
         }
     }
 }

@@ -172,8 +172,8 @@ class EvaluatorTest {
             sliceTransfers(10);
             assertThat(evaluator.table.getOperationCount()).isLessThan(MAX_OPERATION_BYTES / 200);
         }
-        assertThat(evaluator.table.findOperation(1)).isNotNull();
-        assertThat(evaluator.table.findOperation(head)).isNotNull();
+        assertThat(evaluator.table.findOperation(1)).isPositive();
+        assertThat(evaluator.table.findOperation(head)).isPositive();
     }
 
     @Test
