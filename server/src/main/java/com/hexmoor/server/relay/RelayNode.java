@@ -18,8 +18,6 @@ import java.util.List;
 
 /** A relay. This class follows the log, routes messages to the relay's parts, and runs their timers. */
 public final class RelayNode implements Node {
-    private static final long BUSY_HEALTH_INTERVAL_NANOS = 25_000_000;
-    private static final long IDLE_HEALTH_INTERVAL_NANOS = 100_000_000;
     private static final long MAX_PEER_LEAD_NANOS = 60_000_000;
 
     private final NodeRuntime runtime;
@@ -192,8 +190,7 @@ public final class RelayNode implements Node {
     }
 
     private long sendToGateways(long nowNanos) {
-        boolean busy = nowNanos - server.window.getHeadNanos() < IDLE_HEALTH_INTERVAL_NANOS;
-        long healthIntervalNanos = busy ? BUSY_HEALTH_INTERVAL_NANOS : IDLE_HEALTH_INTERVAL_NANOS;
+        long healthIntervalNanos = context.ticks().getHealthIntervalNanos(nowNanos - server.window.getHeadNanos());
         if (nowNanos < nextResultsNanos) {
             return gateways.hasUrgentResults() || server.exchange.hasUnsentMerges()
                     ? nextResultsNanos

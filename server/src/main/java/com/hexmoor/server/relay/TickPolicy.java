@@ -18,6 +18,10 @@ final class TickPolicy {
 
     private static final long RATE_PERIOD_NANOS = 100_000_000;
 
+    private static final long MIN_HEALTH_INTERVAL_NANOS = 25_000_000;
+    private static final long MAX_HEALTH_INTERVAL_NANOS = 100_000_000;
+    private static final long HEALTH_INTERVAL_NANOS_PER_RELAY = 2_000_000;
+
     private final long messageIntervalNanos;
     private int relayCount;
     private long smoothedExecutionNanos;
@@ -67,6 +71,13 @@ final class TickPolicy {
     /** Returns the wait between a root and a leaf. In a round, the root sends and receives a message for each leaf. */
     long getTreeIntervalNanos() {
         return getResultIntervalNanos(2 * (relayCount / ClusterConfig.ZONE_COUNT - 1));
+    }
+
+    /** Returns the time between health reports, idleNanos after the last batch. Each gateway hears from every relay. */
+    long getHealthIntervalNanos(long idleNanos) {
+        return idleNanos >= MAX_HEALTH_INTERVAL_NANOS
+                ? MAX_HEALTH_INTERVAL_NANOS
+                : Math.clamp(relayCount * HEALTH_INTERVAL_NANOS_PER_RELAY, MIN_HEALTH_INTERVAL_NANOS, MAX_HEALTH_INTERVAL_NANOS);
     }
 
     private long getResultIntervalNanos(int messageCount) {
