@@ -47,7 +47,7 @@ final class LeafRole implements TreeRole {
         merger.applyPublication(publication.results());
         ResultStream results = merger.forwarded;
         if (!results.isEmpty() || publication.chainMode() != Publication.ChainMode.CONTINUE) {
-            Publication.encode(output, replica.number, results.getHighestPosition(), publication.chainMode(), results);
+            Publication.encode(output, replica.number, publication.position(), publication.chainMode(), results);
         }
     }
 

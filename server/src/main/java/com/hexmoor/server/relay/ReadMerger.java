@@ -77,9 +77,8 @@ final class ReadMerger extends Exchange {
     }
 
     @Override
-    public void onChainLink(
-            long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        forwarded.addChainLink(position, account, delta, amount, rank, code, minimum, maximum);
+    public void onChainRun(long firstPosition, long account, ByteReader links) {
+        forwarded.addChainRun(firstPosition, account, links);
     }
 
     @Override

@@ -7,8 +7,7 @@ import java.util.Arrays;
 
 /**
  * Passes records to the evaluator in groups, after loading their operations in a short loop. Each record names an operation
- * that has left the processor's cache, and only such a loop lets the misses overlap. Only the records of chains
- * depend on their order.
+ * that has left the processor's cache, and only such a loop lets the misses overlap.
  */
 final class RecordPrefetcher implements ResultStream.Handler {
     static final int GROUP_SIZE = 64;
@@ -16,8 +15,7 @@ final class RecordPrefetcher implements ResultStream.Handler {
     private enum Kind {
         OUTCOME,
         MERGED,
-        READS,
-        CHAIN_LINK
+        READS
     }
 
     /** The parameters of a handler method; each kind sets its own. */
@@ -29,13 +27,6 @@ final class RecordPrefetcher implements ResultStream.Handler {
         int ledger;
         int offset;
         int length;
-        long account;
-        long delta;
-        long amount;
-        int rank;
-        int code;
-        long minimum;
-        long maximum;
     }
 
     private final OperationTable table;
@@ -87,16 +78,10 @@ final class RecordPrefetcher implements ResultStream.Handler {
     }
 
     @Override
-    public void onChainLink(
-            long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        BufferedRecord record = addRecord(Kind.CHAIN_LINK, position);
-        record.account = account;
-        record.delta = delta;
-        record.amount = amount;
-        record.rank = rank;
-        record.code = code;
-        record.minimum = minimum;
-        record.maximum = maximum;
+    public void onChainRun(long firstPosition, long account, ByteReader links) {
+        // The same publication has these operations' reads, so they are already loaded.
+        flush();
+        target.onChainRun(firstPosition, account, links);
     }
 
     @Override
@@ -133,16 +118,6 @@ final class RecordPrefetcher implements ResultStream.Handler {
                 case OUTCOME -> target.onOutcome(position, record.outcome, 0, 0);
                 case MERGED -> target.onMerged(position, record.pendingParticipants, record.tightestRead);
                 case READS -> target.onReads(position, record.ledger, bytes, record.offset, record.length);
-                case CHAIN_LINK ->
-                    target.onChainLink(
-                            position,
-                            record.account,
-                            record.delta,
-                            record.amount,
-                            record.rank,
-                            record.code,
-                            record.minimum,
-                            record.maximum);
             }
         }
         count = 0;

@@ -1,5 +1,6 @@
 package com.hexmoor.server.wire;
 
+import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
@@ -25,7 +26,7 @@ public final class ResultStream {
     private static final int COMMITTED = 0;
     private static final int OUTCOME = 1;
     private static final int READS = 2;
-    private static final int CHAIN_LINK = 3;
+    private static final int CHAIN_RUN = 3;
     private static final int CHAIN_END = 4;
     private static final int PLACEMENT = 5;
     private static final int BALANCE = 6;
@@ -37,6 +38,9 @@ public final class ResultStream {
 
     /** An upper bound on one record: a header and a read for every rank. */
     public static final int MAX_RECORD_BYTES = 1024;
+
+    /** A longer run takes no more links, which leaves room for one link and for the record's header. */
+    private static final int MAX_RUN_BYTES = MAX_RECORD_BYTES - 2 * ChainRun.MAX_LINK_BYTES;
 
     private static final Handler IGNORING_HANDLER = new Handler() {};
 
@@ -71,7 +75,12 @@ public final class ResultStream {
         /** The short form of reads: every check of the participant is settled, and tightestRead is the smallest. */
         default void onPassed(long position, int participantIndex, long tightestRead) {}
 
-        /** The next undecided entry of an account's queue; see the graph package for the parameters. */
+        /** Consecutive links of one chain, in the form that {@link #addChainRun} takes. */
+        default void onChainRun(long firstPosition, long account, ByteReader links) {
+            ChainRun.decodeLinks(firstPosition, account, links, this);
+        }
+
+        /** The next undecided entry of an account's queue; see the graph package. If code is 0, the limits are unspecified. */
         default void onChainLink(
                 long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {}
 
@@ -81,6 +90,12 @@ public final class ResultStream {
     private final ByteWriter out = new ByteWriter();
     private long lastPosition;
     private long highestPosition;
+
+    // The last run of chain links: its account, and the offsets of its body's start and end.
+    private final ChainRun run = new ChainRun();
+    private long runAccount;
+    private int runStartOffset;
+    private int runEndOffset = -1;
 
     public boolean isEmpty() {
         return out.isEmpty();
@@ -143,12 +158,23 @@ public final class ResultStream {
 
     public void addChainLink(
             long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        writeHeader(CHAIN_LINK, position).writeVarint(account).writeSignedVarint(delta);
-        out.writeSignedVarint(amount).writeByte(rank).writeByte(code);
-        if (code != 0) {
-            // Most checks have one open side, which this difference turns into a short varint.
-            out.writeSignedVarint(minimum).writeVarint(Long.MAX_VALUE - maximum);
+        if (runEndOffset != out.getLength() || account != runAccount || runEndOffset - runStartOffset > MAX_RUN_BYTES) {
+            writeHeader(CHAIN_RUN, position).writeVarint(account).reserve(Short.BYTES);
+            runAccount = account;
+            runStartOffset = out.getLength();
+            run.startRun(position);
         }
+        run.writeLink(out, position, delta, amount, rank, code, minimum, maximum);
+        runEndOffset = out.getLength();
+        Bytes.putShort(out.getArray(), runStartOffset - Short.BYTES, runEndOffset - runStartOffset);
+        highestPosition = Math.max(highestPosition, position);
+    }
+
+    /** Adds what {@link Handler#onChainRun} received. Only firstPosition counts toward the highest position. */
+    public void addChainRun(long firstPosition, long account, ByteReader links) {
+        int lengthOffset = writeHeader(CHAIN_RUN, firstPosition).writeVarint(account).reserve(Short.BYTES);
+        Bytes.putShort(out.getArray(), lengthOffset, links.getRemaining());
+        out.writeBytes(links.getArray(), links.getOffset(), links.getRemaining());
     }
 
     public void addChainEnd(long account) {
@@ -207,6 +233,7 @@ public final class ResultStream {
         out.clear();
         lastPosition = 0;
         highestPosition = 0;
+        runEndOffset = -1;
     }
 
     /** Passes every remaining record of in to handler. */
@@ -245,15 +272,10 @@ public final class ResultStream {
                 boolean duplicate = Outcome.isDuplicate(outcome);
                 handler.onOutcome(position, outcome, duplicate ? in.readVarint() : 0, duplicate ? in.readVarint() : 0);
             }
-            case CHAIN_LINK -> {
+            case CHAIN_RUN -> {
                 long account = in.readVarint();
-                long delta = in.readSignedVarint();
-                long amount = in.readSignedVarint();
-                int rank = in.readByte();
-                int code = in.readByte();
-                long minimum = code == 0 ? Long.MIN_VALUE : in.readSignedVarint();
-                long maximum = code == 0 ? Long.MAX_VALUE : Long.MAX_VALUE - in.readVarint();
-                handler.onChainLink(position, account, delta, amount, rank, code, minimum, maximum);
+                int length = Bytes.getUnsignedShort(in.getArray(), in.skip(Short.BYTES));
+                handler.onChainRun(position, account, new ByteReader(in.getArray()).wrap(in.getArray(), in.skip(length), length));
             }
             case COMMITTED_RANGE ->
                 handler.onCommittedRange(in.readVarintAsInt(), position - in.readVarint(), position);
