@@ -16,6 +16,8 @@ final class Chain extends Bounds {
     boolean isDiscarded;
 
     private final ChainLinks links;
+    private final ChainSet publisherChains;
+    private long truncatedPosition = Long.MAX_VALUE;
     private int head = NONE;
     private int tail = NONE;
 
@@ -25,7 +27,8 @@ final class Chain extends Bounds {
     private boolean hasAdvancedSinceRescan = true;
     private boolean hasChangedSinceRescan;
 
-    Chain(ChainLinks links) {
+    Chain(ChainLinks links, ChainSet publisherChains) {
+this.publisherChains = publisherChains;
         this.links = links;
     }
 
@@ -115,11 +118,39 @@ final class Chain extends Bounds {
 
     void discard() {
         isDiscarded = true;
-        for (int link = head; link != NONE; link = head) {
-            head = links.getNextInChain(link);
+        dequeueLinksAfter(NONE);
+    }
+
+    /** Drops the queue from its first undecided link after lastPosition, and has the publisher's later links ignored. */
+    void truncateAfter(long lastPosition) {
+        if (lastPosition >= truncatedPosition) {
+            return;
+        }
+        truncatedPosition = lastPosition;
+        publisherChains.maxPosition = Math.min(publisherChains.maxPosition, lastPosition);
+        int lastKeptLink = NONE;
+        for (int link = head; link != NONE; link = links.getNextInChain(link)) {
+            int operation = links.getOperation(link);
+            if (operation != NONE && links.operations.getPosition(operation) > lastPosition) {
+                break;
+            }
+            lastKeptLink = link;
+        }
+        dequeueLinksAfter(lastKeptLink);
+    }
+
+    /** Empties the queue if lastKeptLink is NONE. */
+    private void dequeueLinksAfter(int lastKeptLink) {
+        for (int link = lastKeptLink == NONE ? head : links.getNextInChain(lastKeptLink), next; link != NONE; link = next) {
+            next = links.getNextInChain(link);
             dequeueLink(link, ChainLinks.DETACHED);
         }
-        tail = NONE;
+        tail = lastKeptLink;
+        if (tail == NONE) {
+            head = NONE;
+        } else {
+            links.setNextInChain(tail, NONE);
+        }
     }
 
     private void dequeueLink(int link, int state) {

@@ -89,6 +89,23 @@ final class ChainLinks extends RecordPool {
         }
     }
 
+    /** Ends the chains that name operation at the earlier lastPosition, and releases the operation's links. */
+    void truncateChains(int operation, long lastPosition) {
+        for (int link = operations.getFirstLink(operation); link != NONE; link = operations.getFirstLink(operation)) {
+            getChain(link).truncateAfter(lastPosition);
+            operations.setFirstLink(operation, getNextOfOperation(link));
+            releaseRecord(link);
+        }
+    }
+
+    int countLinks(int operation) {
+        int linkCount = 0;
+        for (int link = operations.getFirstLink(operation); link != NONE; link = getNextOfOperation(link)) {
+            linkCount++;
+        }
+        return linkCount;
+    }
+
     int getNextOfOperation(int link) {
         return getInt(link + NEXT_OF_OPERATION);
     }

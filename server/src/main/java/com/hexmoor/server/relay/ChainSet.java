@@ -6,6 +6,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class ChainSet {
     final Long2ObjectHashMap<Chain> byAccount = new Long2ObjectHashMap<>();
 
-    /** False before the first restart, and once a link is missed: each link is relative to the one before. */
-    boolean acceptsLinks;
+    /** Later links are ignored, because each is relative to the one before. It is 0 before the first restart. */
+    long maxPosition;
 }

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay;
 
+import org.agrona.collections.IntArrayList;
 import java.util.function.IntConsumer;
 import static com.hexmoor.server.relay.RecordPool.NONE;
 
@@ -50,7 +51,6 @@ final class Evaluator extends Exchange {
     private final Bounds rescanBounds = new Bounds();
     private final ByteReader reader = new ByteReader();
     private final ByteWriter expandedReads = new ByteWriter();
-    private boolean hasDiscardedLinks;
     private boolean hasIncompleteChains;
     private long nextRescanNanos;
 
@@ -67,7 +67,8 @@ final class Evaluator extends Exchange {
     void applyPublication(Publication publication, ChainSet publisherChains, boolean isFromLeaf) {
         if (publication.chainMode() != Publication.ChainMode.CONTINUE) {
             discardChains(publisherChains);
-            publisherChains.acceptsLinks = evaluates && publication.chainMode() == Publication.ChainMode.RESTART;
+            boolean acceptsLinks = evaluates && publication.chainMode() == Publication.ChainMode.RESTART;
+publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
         }
         applyResults(publication.results(), isFromLeaf ? Source.LEAF : Source.REPLICA, publisherChains);
     }
@@ -77,10 +78,9 @@ final class Evaluator extends Exchange {
     }
 
     void discardChains(ChainSet discarded) {
-        hasDiscardedLinks |= !discarded.byAccount.isEmpty();
         discarded.byAccount.values().forEach(Chain::discard);
         discarded.byAccount.clear();
-        discarded.acceptsLinks = false;
+        discarded.maxPosition = 0;
     }
 
     /** Returns true once, if chains lack links or outcomes and the replicas should now publish them again. */
@@ -190,13 +190,16 @@ final class Evaluator extends Exchange {
     @Override
     public void onChainLink(
             long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
-        if (!chains.acceptsLinks || (links.getRecordCount() >= maxLinkCount && !reclaimLinks())) {
+        if (position <= chains.maxPosition && links.getRecordCount() >= maxLinkCount) {
+            reclaimLinks();
+        }
+        if (position > chains.maxPosition) {
             return;
         }
         receivedLinkCount++;
         Chain chain = chains.byAccount.get(account);
         if (chain == null) {
-            chain = new Chain(links);
+            chain = new Chain(links, chains);
             chains.byAccount.put(account, chain);
         }
         int operation = table.getOrCreateOperation(position);
@@ -285,19 +288,22 @@ final class Evaluator extends Exchange {
         }
     }
 
-    /** Returns whether another link fits. If not, the current publisher's chains end here. */
-    private boolean reclaimLinks() {
+    /** Frees a quarter of the links. It keeps the oldest of all publishers, because no later operation is decided without them. */
+    private void reclaimLinks() {
         advanceChains();
-        if (hasDiscardedLinks) {
-            removeDiscardedLinks();
+        removeDiscardedLinks();
+        IntArrayList listed = table.listOperations();
+        int keptCount = listed.size();
+        for (long excessCount = links.getRecordCount() - maxLinkCount * 3 / 4; excessCount > 0 && keptCount > 0; ) {
+            excessCount -= links.countLinks(listed.getInt(--keptCount));
         }
-        chains.acceptsLinks = links.getRecordCount() < maxLinkCount;
-        hasIncompleteChains |= !chains.acceptsLinks;
-        return chains.acceptsLinks;
+        for (int index = keptCount; index < listed.size(); index++) {
+            hasIncompleteChains = true;
+            links.truncateChains(listed.getInt(index), operations.getPosition(listed.getInt(keptCount)) - 1);
+        }
     }
 
     private void removeDiscardedLinks() {
-        hasDiscardedLinks = false;
         table.listOperations().forEachInt(links::removeDiscardedLinks);
     }
 

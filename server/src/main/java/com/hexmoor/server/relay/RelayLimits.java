@@ -5,7 +5,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 /**
  * A relay's memory budget. The parts on the heap total less than two thirds of it.
  *
- * @param windowPositions the positions whose outcomes, operations and gateways are remembered, at 10 bytes each; a power of two
+ * @param windowPositions the positions whose outcomes, operations and gateways are remembered, at 8 bytes each; a power of two
  * @param windowBytes the recent batches, from which a replica can join
  * @param unslicedBytes the batches that wait for the slicer
  * @param operationBytes the undecided operations that no chain names

@@ -164,6 +164,43 @@ class EvaluatorTest {
     }
 
     @Test
+    void publisherThatReachesTheLinkLimitLeavesRoomForTheOldestLinksOfAnother() {
+        sliceTransfers(MAX_LINKS);
+        for (int ledger : new int[] {0, 1}) {
+            LongStream.rangeClosed(1, head).forEach(position -> addLink(position, ledger, 1, 1, false));
+            publish(ledger == 0 ? first : second);
+        }
+
+        assertThat(getOutcomes(1, MAX_LINKS / 3)).containsOnly(Outcome.COMMITTED);
+        assertThat(evaluator.pollRestartRequest()).isTrue();
+    }
+
+    @Test
+    void operationWithTheMostParticipantsKeepsTheChecksOfEach() {
+        var transfer = new Operation().resetTransfer(0, 0);
+        for (int leg = 0; leg < Operation.MAX_LEGS; leg++) {
+            transfer.addLeg(leg / 2 % Operation.MAX_LEG_LEDGERS, leg + 1, leg % 2 == 0 ? -1 : 1);
+        }
+        for (int condition = 0; condition < Operation.MAX_CONDITIONS; condition++) {
+            transfer.addCondition(Operation.MAX_LEG_LEDGERS + condition, 1, 5, 9);
+        }
+        sliceOperations(transfer, 1);
+        int lastIndex = Operation.MAX_PARTICIPANTS - 1;
+        var idRead = new ByteWriter().writeByte(lastIndex).writeSignedVarint(LegRead.PASSED);
+        stream.addReads(1, lastIndex, idRead.getArray(), 0, idRead.getLength());
+        stream.addChainLink(1, 1, 10, 0, Rank.ACCOUNT - 1, Outcome.CONDITION_FAILED, 5, 9);
+        for (int index = lastIndex - 1; index >= 0; index--) {
+            assertThat(getOutcomes(1, 1)).containsExactly(Outcome.UNDECIDED);
+            stream.addPassed(1, index, 0);
+            publish(first);
+        }
+
+        assertThat(getOutcomes(1, 1))
+                .containsExactly(Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, Operation.MAX_CONDITIONS - 1));
+        assertThat(evaluator.operations.getRecordCount()).isZero();
+    }
+
+    @Test
     void operationsAboveTheBudgetAreForgottenUnlessAChainNamesThem() {
         sliceTransfers(1);
         addLink(1, 0, 100, 60, true);
@@ -224,10 +261,13 @@ class EvaluatorTest {
     }
 
     private void sliceTransfers(int count) {
-        var payload = new ByteWriter().writeVarint(1);
         var transfer = new Operation().resetTransfer(0, 0);
-        OperationCodec.encode(
-                transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), payload);
+        sliceOperations(transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), count);
+    }
+
+    private void sliceOperations(Operation operation, int count) {
+        var payload = new ByteWriter().writeVarint(1);
+        OperationCodec.encode(operation, payload);
         var records = new ByteWriter();
         for (int index = 0; index < count; index++) {
             records.writeSizedBytes(payload.toByteArray());
