@@ -1,7 +1,7 @@
 package com.hexmoor.server.graph;
 
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 
 /** Numbers an operation's checks in the order in which serial execution makes them. */
 public final class Rank {

@@ -1,7 +1,6 @@
 package com.hexmoor.server.graph;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 

@@ -1,9 +1,10 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.server.graph.Bounds;
 import com.hexmoor.server.graph.LegRead;
 import java.util.function.IntConsumer;
-import static com.hexmoor.server.relay.RecordPool.NONE;
 
 /**
  * The undecided legs and checks of one account, as one replica published them. The inherited bounds hold the balance
@@ -28,7 +29,7 @@ final class Chain extends Bounds {
     private boolean hasChangedSinceRescan;
 
     Chain(ChainLinks links, ChainSet publisherChains) {
-this.publisherChains = publisherChains;
+        this.publisherChains = publisherChains;
         this.links = links;
     }
 
@@ -141,7 +142,9 @@ this.publisherChains = publisherChains;
 
     /** Empties the queue if lastKeptLink is NONE. */
     private void dequeueLinksAfter(int lastKeptLink) {
-        for (int link = lastKeptLink == NONE ? head : links.getNextInChain(lastKeptLink), next; link != NONE; link = next) {
+        for (int link = lastKeptLink == NONE ? head : links.getNextInChain(lastKeptLink), next;
+                link != NONE;
+                link = next) {
             next = links.getNextInChain(link);
             dequeueLink(link, ChainLinks.DETACHED);
         }

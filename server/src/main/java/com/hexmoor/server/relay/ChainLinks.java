@@ -3,6 +3,7 @@ package com.hexmoor.server.relay;
 import com.hexmoor.server.graph.Bounds;
 import com.hexmoor.server.graph.Entry;
 import java.util.Arrays;
+
 /**
  * The legs and conditions of all chains. A link is in its chain's queue, in its operation's list, or in both, and is
  * released when it has left both.

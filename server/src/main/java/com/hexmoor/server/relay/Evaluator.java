@@ -1,7 +1,5 @@
 package com.hexmoor.server.relay;
 
-import org.agrona.collections.IntArrayList;
-import java.util.function.IntConsumer;
 import static com.hexmoor.server.relay.RecordPool.NONE;
 
 import com.hexmoor.protocol.codec.ByteReader;
@@ -14,7 +12,8 @@ import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
 
 /** A root's exchange. It decides operations from the reads and chains of all ledgers of its zone. */
 final class Evaluator extends Exchange {
@@ -68,7 +67,7 @@ final class Evaluator extends Exchange {
         if (publication.chainMode() != Publication.ChainMode.CONTINUE) {
             discardChains(publisherChains);
             boolean acceptsLinks = evaluates && publication.chainMode() == Publication.ChainMode.RESTART;
-publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
+            publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
         }
         applyResults(publication.results(), isFromLeaf ? Source.LEAF : Source.REPLICA, publisherChains);
     }
@@ -111,7 +110,8 @@ publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
         super.evictExpired();
         // A link may have arrived after its outcome was forgotten, and a leaf does not return the outcomes that it
         // knows.
-        hasIncompleteChains |= table.listExpiredOperations().stream().anyMatch(operation -> !operations.hasShape(operation));
+        hasIncompleteChains |=
+                table.listExpiredOperations().stream().anyMatch(operation -> !operations.hasShape(operation));
     }
 
     @Override
@@ -134,7 +134,8 @@ publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
     @Override
     public void onMerged(long position, int pendingParticipants, long tightestRead) {
         int operation = table.findOperation(position);
-        int added = operation == NONE ? 0 : operations.addPassedParticipants(operation, ~pendingParticipants, tightestRead);
+        int added =
+                operation == NONE ? 0 : operations.addPassedParticipants(operation, ~pendingParticipants, tightestRead);
         if (added == 0) {
             return;
         }
@@ -246,9 +247,21 @@ publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
 
     /** Ends the validity of the handle operation. */
     private void finishOperation(int operation, int outcome, long originalPosition, long originalTimeMillis) {
+        long position = operations.getPosition(operation);
+        if (source != Source.OTHER_ZONE && operations.getParticipantCount(operation) > 1) {
+            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
+        }
+        recordOutcome(position, operation, outcome);
+    }
+
+    @Override
+    void recordOutcome(long position, int operation, int outcome) {
         boolean committed = outcome == Outcome.COMMITTED;
-        for (int link = operations.getFirstLink(operation), next; link != NONE; link = next) {
+        for (int link = operation == NONE ? NONE : operations.getFirstLink(operation), next;
+                link != NONE;
+                link = next) {
             next = links.getNextOfOperation(link);
+            operations.setFirstLink(operation, next);
             resolveLink(link, committed);
             if (links.getState(link) == ChainLinks.QUEUED) {
                 links.setDecided(link, committed);
@@ -256,11 +269,7 @@ publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
                 links.releaseRecord(link);
             }
         }
-        long position = operations.getPosition(operation);
-        if (source != Source.OTHER_ZONE && operations.getParticipantCount(operation) > 1) {
-            sharedOutcomes.addOutcome(position, outcome, originalPosition, originalTimeMillis);
-        }
-        recordOutcome(position, operation, outcome);
+        super.recordOutcome(position, operation, outcome);
     }
 
     private void resolveLink(int link, boolean committed) {
@@ -327,7 +336,12 @@ publisherChains.maxPosition = acceptsLinks ? Long.MAX_VALUE : 0;
         for (int remaining = participants; remaining != 0; remaining &= remaining - 1) {
             int index = Integer.numberOfTrailingZeros(remaining);
             operations.writePassedReads(operation, index, expandedReads.clear());
-            forwardReads(operation, operations.getLedger(operation, index), expandedReads.getArray(), 0, expandedReads.getLength());
+            forwardReads(
+                    operation,
+                    operations.getLedger(operation, index),
+                    expandedReads.getArray(),
+                    0,
+                    expandedReads.getLength());
         }
     }
 }

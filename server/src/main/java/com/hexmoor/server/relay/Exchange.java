@@ -6,10 +6,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ResultStream;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the exchange of reads that every relay does: it merges its ledgers' passing reads, and routes the first
@@ -41,7 +38,8 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     final void addBatch(Batch batch, SlicedBatch sliced) {
         table.advanceTo(batch.end().position());
         router.addBatch(batch);
-        sliced.multiLedgerOperations.forEachInt(operation -> table.addOperation(operations.copyOperation(sliced.operations, operation)));
+        sliced.multiLedgerOperations.forEachInt(
+                operation -> table.addOperation(operations.copyOperation(sliced.operations, operation)));
         table.evictIfFull();
     }
 
@@ -89,7 +87,8 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     void sendMerge(int operation) {
         ResultStream results = router.findResults(operations.getPosition(operation));
         if (results != null) {
-            results.addMerged(operations.getPosition(operation), operations.getPendingParticipants(operation), LegRead.PASSED);
+            results.addMerged(
+                    operations.getPosition(operation), operations.getPendingParticipants(operation), LegRead.PASSED);
         }
     }
 
@@ -119,7 +118,7 @@ abstract sealed class Exchange implements ResultStream.Handler permits Evaluator
     }
 
     /** Stores an outcome, removes its operation if the table has it, and answers the repeats that wait for it. */
-    final void recordOutcome(long position, int operation, int outcome) {
+    void recordOutcome(long position, int operation, int outcome) {
         LongArrayList repeats = null;
         if (operation != NONE) {
             repeats = table.removeRepeats(operation);

@@ -1,5 +1,7 @@
 package com.hexmoor.server.relay;
 
+import static com.hexmoor.server.relay.RecordPool.NONE;
+
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.Arrays;
 import java.util.Objects;
@@ -8,7 +10,6 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import static com.hexmoor.server.relay.RecordPool.NONE;
 
 /** The outcomes of a window of recent positions, and the operations that are undecided, whatever their age. */
 final class OperationTable {

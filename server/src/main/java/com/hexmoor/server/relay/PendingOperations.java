@@ -8,6 +8,7 @@ import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.graph.ReadSet;
 import java.util.BitSet;
+
 /** The operations whose outcomes a relay awaits: their participants, the reads that they lack, and their chain links. */
 final class PendingOperations extends RecordPool {
     // The offsets of an operation's fields. The next three are those of a ReadSet.
@@ -75,6 +76,10 @@ final class PendingOperations extends RecordPool {
     }
 
     void releaseOperation(int operation) {
+        // The link would add its read to the next operation that gets this handle.
+        if (getFirstLink(operation) != NONE) {
+            throw new IllegalStateException("a chain link still names position=" + getPosition(operation));
+        }
         for (int record = operation, next; record != NONE; record = next) {
             next = getContinuation(record);
             releaseRecord(record);
@@ -167,7 +172,8 @@ final class PendingOperations extends RecordPool {
     void writePassedReads(int operation, int participantIndex, ByteWriter out) {
         int participant = findParticipant(operation, participantIndex);
         long legs = getLong(participant + LEGS);
-        long[] ranks = {Rank.getLowMask(1 << participantIndex, legs), Rank.getHighMask(legs, getConditions(participant))};
+        long[] ranks = {Rank.getLowMask(1 << participantIndex, legs), Rank.getHighMask(legs, getConditions(participant))
+        };
         BitSet.valueOf(ranks).stream().forEach(rank -> out.writeByte(rank).writeSignedVarint(LegRead.PASSED));
     }
 

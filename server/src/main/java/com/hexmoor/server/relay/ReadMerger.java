@@ -32,7 +32,10 @@ final class ReadMerger extends Exchange {
     @Override
     void sendMerge(int operation) {
         super.sendMerge(operation);
-        merges.addMerged(operations.getPosition(operation), operations.getPendingParticipants(operation), operations.getTightestRead(operation));
+        merges.addMerged(
+                operations.getPosition(operation),
+                operations.getPendingParticipants(operation),
+                operations.getTightestRead(operation));
     }
 
     @Override
@@ -59,7 +62,8 @@ final class ReadMerger extends Exchange {
     @Override
     public void onPassed(long position, int participantIndex, long tightestRead) {
         int operation = table.findOperation(position);
-        if (operation != NONE && operations.addPassedParticipants(operation, 1 << participantIndex, tightestRead) != 0) {
+        if (operation != NONE
+                && operations.addPassedParticipants(operation, 1 << participantIndex, tightestRead) != 0) {
             scheduleMerge(operation);
         } else if (!isFinal(position)) {
             // The root may still have the operation's record.

@@ -1,8 +1,9 @@
 package com.hexmoor.server.relay;
 
-import com.hexmoor.server.graph.IdAllocator;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.server.graph.IdAllocator;
 import java.util.Arrays;
+
 /**
  * Records of one size in a single array, each named by a positive handle. Records that are allocated together are adjacent, and a backlog costs the collector nothing.
  */

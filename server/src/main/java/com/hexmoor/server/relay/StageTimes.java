@@ -7,7 +7,6 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Measures the three stages of an operation's path that a relay sees. */
 final class StageTimes {

@@ -77,7 +77,10 @@ final class TickPolicy {
     long getHealthIntervalNanos(long idleNanos) {
         return idleNanos >= MAX_HEALTH_INTERVAL_NANOS
                 ? MAX_HEALTH_INTERVAL_NANOS
-                : Math.clamp(relayCount * HEALTH_INTERVAL_NANOS_PER_RELAY, MIN_HEALTH_INTERVAL_NANOS, MAX_HEALTH_INTERVAL_NANOS);
+                : Math.clamp(
+                        relayCount * HEALTH_INTERVAL_NANOS_PER_RELAY,
+                        MIN_HEALTH_INTERVAL_NANOS,
+                        MAX_HEALTH_INTERVAL_NANOS);
     }
 
     private long getResultIntervalNanos(int messageCount) {

@@ -3,6 +3,7 @@ package com.hexmoor.server.wire;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+
 /**
  * The body of a {@link ResultStream} record with consecutive links of one chain. A leaf forwards it without decoding it.
  *
@@ -32,10 +33,12 @@ final class ChainRun {
         lastMaximum = Long.MAX_VALUE;
     }
 
-    void writeLink(ByteWriter out, long position, long delta, long amount, int rank, int code, long minimum, long maximum) {
+    void writeLink(
+            ByteWriter out, long position, long delta, long amount, int rank, int code, long minimum, long maximum) {
         boolean hasLimits = code != 0 && (minimum + amount != lastFloor || maximum != lastMaximum);
         out.writeVarint(position - lastPosition).writeByte(rank);
-        out.writeByte(code | (delta == 0 ? 0 : HAS_DELTA) | (hasLimits ? HAS_LIMITS : 0)).writeSignedVarint(amount);
+        out.writeByte(code | (delta == 0 ? 0 : HAS_DELTA) | (hasLimits ? HAS_LIMITS : 0))
+                .writeSignedVarint(amount);
         lastPosition = position;
         if (delta != 0) {
             out.writeSignedVarint(delta);

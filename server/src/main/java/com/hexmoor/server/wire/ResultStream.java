@@ -1,8 +1,8 @@
 package com.hexmoor.server.wire;
 
-import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Outcome;
 import java.util.function.Consumer;
@@ -172,7 +172,8 @@ public final class ResultStream {
 
     /** Adds what {@link Handler#onChainRun} received. Only firstPosition counts toward the highest position. */
     public void addChainRun(long firstPosition, long account, ByteReader links) {
-        int lengthOffset = writeHeader(CHAIN_RUN, firstPosition).writeVarint(account).reserve(Short.BYTES);
+        int lengthOffset =
+                writeHeader(CHAIN_RUN, firstPosition).writeVarint(account).reserve(Short.BYTES);
         Bytes.putShort(out.getArray(), lengthOffset, links.getRemaining());
         out.writeBytes(links.getArray(), links.getOffset(), links.getRemaining());
     }
@@ -275,7 +276,8 @@ public final class ResultStream {
             case CHAIN_RUN -> {
                 long account = in.readVarint();
                 int length = Bytes.getUnsignedShort(in.getArray(), in.skip(Short.BYTES));
-                handler.onChainRun(position, account, new ByteReader(in.getArray()).wrap(in.getArray(), in.skip(length), length));
+                handler.onChainRun(
+                        position, account, new ByteReader(in.getArray()).wrap(in.getArray(), in.skip(length), length));
             }
             case COMMITTED_RANGE ->
                 handler.onCommittedRange(in.readVarintAsInt(), position - in.readVarint(), position);

@@ -103,6 +103,19 @@ class EvaluatorTest {
     }
 
     @Test
+    void linksOfAnOperationThatProvesToBeARepeatHaveNoEffect() {
+        sliceTransfers(2);
+        addLink(1, 0, 100, 60, true);
+        addLink(2, 0, 0, 60, false);
+        stream.addPassed(2, 1, 0);
+        publish(first);
+        stream.addRepeat(1, 0, 0);
+        publish(first);
+
+        assertThat(getOutcomes(1, 2)).containsExactly(Outcome.REPEAT, Outcome.COMMITTED);
+    }
+
+    @Test
     void repeatedPassingReadCountsOnce() {
         sliceTransfers(1);
         stream.addPassed(1, 0, 32);
@@ -196,7 +209,8 @@ class EvaluatorTest {
         }
 
         assertThat(getOutcomes(1, 1))
-                .containsExactly(Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, Operation.MAX_CONDITIONS - 1));
+                .containsExactly(
+                        Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, Operation.MAX_CONDITIONS - 1));
         assertThat(evaluator.operations.getRecordCount()).isZero();
     }
 
@@ -262,7 +276,8 @@ class EvaluatorTest {
 
     private void sliceTransfers(int count) {
         var transfer = new Operation().resetTransfer(0, 0);
-        sliceOperations(transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), count);
+        sliceOperations(
+                transfer.addLeg(0, 1, -1).addLeg(0, 2, 1).addLeg(1, 1, -1).addLeg(1, 2, 1), count);
     }
 
     private void sliceOperations(Operation operation, int count) {

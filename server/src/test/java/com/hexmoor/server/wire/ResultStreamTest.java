@@ -1,13 +1,13 @@
 package com.hexmoor.server.wire;
 
-import com.hexmoor.protocol.codec.ByteWriter;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +45,15 @@ class ResultStreamTest implements ResultStream.Handler {
         forwarded.drainTo(bytes);
         ResultStream.decode(new ByteReader(bytes.toByteArray()), new ResultStream.Handler() {
             @Override
-            public void onChainLink(long position, long account, long delta, long amount, int rank, int code, long minimum, long maximum) {
+            public void onChainLink(
+                    long position,
+                    long account,
+                    long delta,
+                    long amount,
+                    int rank,
+                    int code,
+                    long minimum,
+                    long maximum) {
                 decoded.add(List.of(position, account, delta, amount, rank, code, minimum, maximum));
             }
         });
