@@ -56,11 +56,17 @@ final class JvmOptions {
                 "-XX:-UsePerfData",
                 // Below these thresholds, newly loaded classes and newly compiled code start no full collection.
                 "-XX:MetaspaceSize=128m",
-                "-XX:SweeperThreshold=75"));
+                "-XX:SweeperThreshold=75",
+                // Less inlining saves compilation, which a cold node takes from its transfers.
+                "-XX:InlineSmallCode=1000"));
         options.addAll(selectCollector(node, heapMebibytes, reservesHeap));
         if (IS_LINUX) {
             options.add("-XX:+UseTransparentHugePages");
             options.add("-D" + HeapPrefaulter.PROPERTY + "=" + reservesHeap);
+        }
+        if (selectCoreCount(node, share) == 1) {
+            // This saves as much again, but costs 3% of a replica's peak, so a node with a spare core does without.
+            options.add("-XX:FreqInlineSize=100");
         }
         if (!isDedicated) {
             options.add("-XX:ActiveProcessorCount=" + selectCoreCount(node, share));
