@@ -152,7 +152,7 @@ final class Checkpointer {
             historyPosition = history.getEndPosition();
             engine.encodeState(engineState);
             boolean full = store.needsFullCheckpoint();
-            CheckpointStore.Writer started = store.startCheckpoint(full);
+            CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
             writer = started;
             scan = engine.startCheckpointScan(full, started.createVisitor());
             history.sync(() -> historyDurable = true);

@@ -15,7 +15,7 @@ record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@
     static LoadedCheckpoint load(NodeRuntime runtime, String directory) {
         var store = new CheckpointStore(runtime, directory);
         var accounts = new Accounts(runtime);
-        accounts.reserveCapacity(store.countAccounts());
+        accounts.reserveCapacity(store.readAccountCount());
         byte[] metadata = store.load(accounts::restoreAccount);
         accounts.markCheckpointed();
         return new LoadedCheckpoint(store, accounts, metadata == null ? null : Checkpointer.Metadata.decode(metadata));

@@ -82,18 +82,19 @@ public final class CheckpointStore {
         return metadata;
     }
 
-    /** Returns the number of accounts in the newest full checkpoint, which it reads. */
-    public int countAccounts() {
-        var count = new MutableInteger();
-        listCommittedFiles().reversed().stream()
-                .filter(name -> name.endsWith(FULL_SUFFIX))
-                .findFirst()
-                .ifPresent(name -> {
-                    try (DiskFile file = disk.open(directory + "/" + name)) {
-                        readFile(file, directory + "/" + name, parseSequence(name), (_, _, _, _) -> count.increment());
-                    }
-                });
-        return count.get();
+    /** Returns the account count that the newest checkpoint states, or 0 if there is none. */
+    public int readAccountCount() {
+        List<String> names = listCommittedFiles();
+        if (names.isEmpty()) {
+            return 0;
+        }
+        String path = directory + "/" + names.getLast();
+        try (DiskFile file = disk.open(path)) {
+            var reader = new ByteReader(ChecksummedBlock.read(file, path, 0));
+            reader.skip(ChecksummedBlock.HEADER_BYTES + 1);
+            checkHeader(reader, path, parseSequence(names.getLast()));
+            return reader.hasRemaining() ? reader.readVarintAsInt() : 0;
+        }
     }
 
     /** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
@@ -101,15 +102,20 @@ public final class CheckpointStore {
         return incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }
 
-    /** Starts a checkpoint; the previous one must be durable. */
+    /** Starts a checkpoint that states no account count, and so loads more slowly. */
     public Writer startCheckpoint(boolean full) {
+        return startCheckpoint(full, 0);
+    }
+
+    /** Starts a checkpoint of a ledger with accountCount accounts; the previous one must be durable. */
+    public Writer startCheckpoint(boolean full, long accountCount) {
         if (activeWriter != null) {
             throw new IllegalStateException("checkpoint sequence=" + lastSequence + " is still being written");
         }
         if (!full && fullBytes == 0) {
             throw new IllegalStateException("an increment needs a full checkpoint in directory " + directory);
         }
-        activeWriter = new Writer(full, ++lastSequence);
+        activeWriter = new Writer(full, ++lastSequence, accountCount);
         return activeWriter;
     }
 
@@ -141,11 +147,11 @@ public final class CheckpointStore {
         private long fileBytes;
         private long syncedBytes;
 
-        private Writer(boolean isFull, long sequence) {
+        private Writer(boolean isFull, long sequence, long accountCount) {
             this.isFull = isFull;
             this.sequence = sequence;
             queue.execute(() -> file = queue.createFile(temporaryPath));
-            writeBlock(beginBlock(HEADER_BLOCK, 32).writeVarint(FORMAT_VERSION).writeVarint(sequence));
+            writeBlock(beginBlock(HEADER_BLOCK, 32).writeVarint(FORMAT_VERSION).writeVarint(sequence).writeVarint(accountCount));
         }
 
         /** Returns a visitor that adds accounts to this checkpoint, for one thread at a time. */

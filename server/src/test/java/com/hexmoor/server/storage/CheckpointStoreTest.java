@@ -46,7 +46,7 @@ class CheckpointStoreTest {
             var accounts = new HashMap<>(versions.isEmpty() ? Map.<Long, Account>of() : versions.getLast());
             accounts.putAll(changes);
             versions.add(accounts);
-            CheckpointStore.Writer writer = store.startCheckpoint(isFull);
+            CheckpointStore.Writer writer = store.startCheckpoint(isFull, accounts.size());
             List<AccountVisitor> visitors = List.of(writer.createVisitor(), writer.createVisitor());
             (isFull ? accounts : changes).forEach((number, account) -> {
                 visitors.get(random.nextInt(2))
@@ -70,6 +70,7 @@ class CheckpointStoreTest {
             int loadedCount = metadata == null ? 0 : metadata[0] + 1;
             assertThat(loadedCount).isBetween(durableCount, versions.size());
             assertThat(loaded).isEqualTo(loadedCount == 0 ? Map.of() : versions.get(loadedCount - 1));
+            assertThat(store.readAccountCount()).isEqualTo(loaded.size());
             versions.subList(loadedCount, versions.size()).clear();
             durableCount = loadedCount;
         }
