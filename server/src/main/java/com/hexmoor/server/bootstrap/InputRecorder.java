@@ -18,10 +18,10 @@ final class InputRecorder implements Node {
     private final long startNanos;
     private final List<Input> inputs = new ArrayList<>();
 
-    /** The node must use no background queue, because completions are not recorded. */
     InputRecorder(ScratchRuntime runtime) {
         this.runtime = runtime;
         startNanos = runtime.getNanoTime();
+        runtime.deferBackgroundTasks();
         node = NodeFactory.createNode(runtime);
     }
 
@@ -30,6 +30,7 @@ final class InputRecorder implements Node {
         var group = new ScratchRuntime.Group(runtime.getCluster());
         group.setNanoTime(startNanos);
         ScratchRuntime replayRuntime = group.createRuntime(runtime.getSelf().index());
+        replayRuntime.deferBackgroundTasks();
         Node replayed = NodeFactory.createNode(replayRuntime);
         for (Input input : inputs) {
             group.setNanoTime(input.nanos);
@@ -55,7 +56,10 @@ final class InputRecorder implements Node {
 
     @Override
     public long doWork(long nowNanos) {
-        applyInput((target, _) -> target.doWork(nowNanos));
+        applyInput((target, owner) -> {
+            owner.runDeferredTasks();
+            target.doWork(nowNanos);
+        });
         return nowNanos;
     }
 

@@ -1,6 +1,7 @@
 package com.hexmoor.server.bootstrap;
 
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.NodeStatus;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -11,51 +12,82 @@ import java.util.concurrent.TimeUnit;
 /** Runs a started node's code on scratch state, and lets a gateway accept its clients. */
 final class NodeWarmUp {
     private static final long STATUS_TIMEOUT_MILLIS = 50;
+    private static final int MAX_WAIT_MILLIS = 60_000;
+
+    /** About 200,000 transfers in 12,000 turns, which passes the optimizing compiler's thresholds. */
+    private static final int REPLAY_COUNT = 60;
 
     private NodeWarmUp() {}
 
     static void prepareNode(NodeProcess process) throws InterruptedException {
-        switch (process.getSelf().role()) {
-            case SEQUENCER -> SequencerWarmUp.runFailovers();
-            case GATEWAY -> prepareGateway(process);
-            // These warm up on real input, while the other zones answer.
-            case RELAY, LEDGER, STANDBY -> {}
+        NodeConfig self = process.getSelf();
+        Thread traffic = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> runTraffic(process));
+        if (self.role() == Role.GATEWAY) {
+            holdClients(process, traffic);
+            process.acceptClients();
+        } else if (self.role() == Role.SEQUENCER) {
+            SequencerWarmUp.runFailovers();
         }
         LayoutWarmUp.runChanges();
+        // A local cluster's start is short of cores.
+        if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {
+            traffic.start();
+        }
     }
 
-    private static void prepareGateway(NodeProcess process) throws InterruptedException {
+    private static void runTraffic(NodeProcess process) {
+        Role role = process.getSelf().role();
+        try {
+            // In a busy cluster the other roles warm up on real input, while the other zones answer.
+            if (role == Role.GATEWAY || waitUntilLogIdle(process)) {
+                ScratchTraffic.runTransfers(role, REPLAY_COUNT);
+                process.log(Level.INFO, "warm_up_finished");
+            }
+        } catch (InterruptedException | RuntimeException failure) {
+            // No real state is involved, so the node only stays cold.
+            process.log(Level.WARNING, "warm_up_failed", "cause", failure);
+        }
+    }
+
+    /** Returns false once the log has advanced for MAX_WAIT_MILLIS. */
+    private static boolean waitUntilLogIdle(NodeProcess process) throws InterruptedException {
+        var activity = new LogActivity();
+        for (int busyMillis = 0; busyMillis < MAX_WAIT_MILLIS; ) {
+            LogActivity.State state = activity.addSample(process.readNodeStatus());
+            if (state == LogActivity.State.IDLE) {
+                return true;
+            }
+            busyMillis += state == LogActivity.State.ADVANCING ? LogActivity.POLL_MILLIS : 0;
+            Thread.sleep(LogActivity.POLL_MILLIS);
+        }
+        return false;
+    }
+
+    /** While the log advances, other gateways serve the clients; otherwise they may depend on this one. */
+    private static void holdClients(NodeProcess process, Thread traffic) throws InterruptedException {
         NodeConfig self = process.getSelf();
-        Thread warmUp = Thread.ofPlatform()
-                .name("warm-up")
-                .daemon()
-                .uncaughtExceptionHandler(
-                        (_, failure) -> process.log(Level.WARNING, "warm_up_failed", "cause", failure))
-                .unstarted(GatewayWarmUp::runTransfers);
         // Replicas that catch up take every core of their machine.
         List<NodeConfig> recovering = new ArrayList<>(process.getCluster().findActiveNodes());
         recovering.removeIf(node -> !node.role().hostsReplicas()
                 || node.zone() != self.zone()
                 || !node.host().equals(self.host()));
-        var hold = new ClientHold();
-        ClientHold.State state;
-        while ((state = hold.addSample(process.readNodeStatus())) != ClientHold.State.ENDED) {
-            if (state == ClientHold.State.OTHERS_SERVE && warmUp.getState() == Thread.State.NEW) {
-                warmUp.start();
-            } else if (warmUp.getState() == Thread.State.TERMINATED) {
+        var activity = new LogActivity();
+        for (int heldMillis = 0; heldMillis < MAX_WAIT_MILLIS; heldMillis += LogActivity.POLL_MILLIS) {
+            LogActivity.State state = activity.addSample(process.readNodeStatus());
+            if (state == LogActivity.State.IDLE || state == LogActivity.State.UNREADY) {
+                return;
+            }
+            if (state == LogActivity.State.ADVANCING && traffic.getState() == Thread.State.NEW) {
+                traffic.start();
+            } else if (traffic.getState() == Thread.State.TERMINATED) {
                 if (recovering.isEmpty()) {
-                    break;
+                    return;
                 }
                 if (!isRecovering(process, recovering.getLast())) {
                     recovering.removeLast();
                 }
             }
-            Thread.sleep(ClientHold.POLL_MILLIS);
-        }
-        process.acceptClients();
-        // The start of an idle local cluster is short of cores.
-        if (warmUp.getState() == Thread.State.NEW && !self.isLoopback()) {
-            warmUp.start();
+            Thread.sleep(LogActivity.POLL_MILLIS);
         }
     }
 

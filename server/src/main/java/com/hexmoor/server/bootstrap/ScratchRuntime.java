@@ -57,9 +57,7 @@ final class ScratchRuntime implements NodeRuntime {
         /** Advances the clock, delivers the pending events, and lets each node work. */
         void runStep(int stepMillis) {
             nowNanos += stepMillis * NANOS_PER_MILLI;
-            while (!events.isEmpty()) {
-                events.removeFirst().run();
-            }
+            runTasks(events);
             nodes.values().forEach(node -> node.doWork(nowNanos));
         }
     }
@@ -73,10 +71,28 @@ final class ScratchRuntime implements NodeRuntime {
     /** In the order in which the node opened them or first got a message. */
     private final List<MemoryLink> links = new ArrayList<>();
 
+    private ArrayDeque<Runnable> backgroundTasks;
+
     private ScratchRuntime(Group group, int selfIndex) {
         this.group = group;
         this.selfIndex = selfIndex;
         random = new SplittableRandom(selfIndex);
+        backgroundTasks = group.events;
+    }
+
+    /** Leaves the background tasks to {@link #runDeferredTasks}, which fixes their order among the node's inputs. */
+    void deferBackgroundTasks() {
+        backgroundTasks = new ArrayDeque<>();
+    }
+
+    void runDeferredTasks() {
+        runTasks(backgroundTasks);
+    }
+
+    private static void runTasks(ArrayDeque<Runnable> tasks) {
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
     }
 
     long getSentBytes() {
@@ -133,7 +149,7 @@ final class ScratchRuntime implements NodeRuntime {
 
     @Override
     public BackgroundQueue createBackgroundQueue(String name) {
-        return (task, onCompleted) -> group.events.addAll(List.of(task, onCompleted));
+        return (task, onCompleted) -> backgroundTasks.addAll(List.of(task, onCompleted));
     }
 
     @Override

@@ -10,7 +10,6 @@ import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,7 +150,10 @@ public final class CheckpointStore {
             this.isFull = isFull;
             this.sequence = sequence;
             queue.execute(() -> file = queue.createFile(temporaryPath));
-            writeBlock(beginBlock(HEADER_BLOCK, 32).writeVarint(FORMAT_VERSION).writeVarint(sequence).writeVarint(accountCount));
+            writeBlock(beginBlock(HEADER_BLOCK, 32)
+                    .writeVarint(FORMAT_VERSION)
+                    .writeVarint(sequence)
+                    .writeVarint(accountCount));
         }
 
         /** Returns a visitor that adds accounts to this checkpoint, for one thread at a time. */

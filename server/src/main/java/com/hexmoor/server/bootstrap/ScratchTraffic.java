@@ -9,42 +9,51 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.Node;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
 /**
- * Has the JVM compile a gateway's code before clients arrive: no other zone hides a slow gateway. It records a gateway in a
- * small scratch cluster, and then replays only that gateway, so that little of the other roles is compiled. See
- * journal/node-restarts.md.
+ * Has the JVM compile a role's code before transfers arrive. It records one node of a small scratch cluster, and then replays
+ * only that node, so that little of the other roles is compiled. See journal/node-restarts.md.
  */
-final class GatewayWarmUp {
+final class ScratchTraffic {
     private static final int IDLE_STEP_MILLIS = 10;
     private static final int MAX_IDLE_STEP_COUNT = 1000;
     private static final int LOAD_STEP_COUNT = 200;
     private static final int STOP_STEP_COUNT = 10;
     private static final int MAX_TRANSFERS_PER_STEP = 32;
-    private static final int REPLAY_COUNT = 60;
 
-    private GatewayWarmUp() {}
+    /** These limits let a short run reach the background work too. */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "chunk_copy_min_bytes", "512",
+            "log_segment_bytes", "65536",
+            "id_buffer_entries", "512",
+            "checkpoint_interval_millis", "150");
+
+    private ScratchTraffic() {}
 
     /** Returns the number of operations that the scratch cluster committed. */
-    static long runTransfers() {
+    static long runTransfers(Role role, int replayCount) {
         ClusterConfig cluster = new Topology(LedgerLists.createDefaults(4), 1, 1, 0)
-                .createCluster(
-                        new UUID(0, 0),
-                        TokenSecrets.hashSecret(ScratchClient.TOKEN),
-                        new Settings(Map.of("chunk_copy_min_bytes", "512", "log_segment_bytes", "65536")));
+                .createCluster(new UUID(0, 0), TokenSecrets.hashSecret(ScratchClient.TOKEN), new Settings(SETTINGS));
         var group = new ScratchRuntime.Group(cluster);
+        int recordedIndex = cluster.findNodes(role.hostsReplicas() ? Role.LEDGER : role)
+                .getFirst()
+                .index();
+        var recorder = new InputRecorder(group.createRuntime(recordedIndex));
+        group.getNodes().put(recordedIndex, recorder);
         for (NodeConfig node : cluster.nodes()) {
             // Two zones are a majority of each ledger.
-            if (node.role() == Role.SEQUENCER || (node.role() != Role.GATEWAY && node.zone() < 2)) {
-                group.getNodes().put(node.index(), NodeFactory.createNode(group.createRuntime(node.index())));
+            if (node.role() == Role.SEQUENCER || node.zone() < 2) {
+                group.getNodes()
+                        .computeIfAbsent(node.index(), index -> NodeFactory.createNode(group.createRuntime(index)));
             }
         }
         int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();
-        var gateway = new InputRecorder(group.createRuntime(gatewayIndex));
-        group.getNodes().put(gatewayIndex, gateway);
+        Node gateway = Objects.requireNonNull(group.getNodes().get(gatewayIndex));
         runUntil(
                 group,
                 "the gateway is ready",
@@ -61,8 +70,8 @@ final class GatewayWarmUp {
             client.sendCalls(1 + step % MAX_TRANSFERS_PER_STEP);
             group.runStep();
         }
-        for (int replay = 0; replay < REPLAY_COUNT; replay++) {
-            gateway.replayInputs();
+        for (int replay = 0; replay < replayCount; replay++) {
+            recorder.replayInputs();
         }
         return client.getCommittedCount();
     }

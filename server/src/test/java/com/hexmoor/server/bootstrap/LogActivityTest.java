@@ -1,0 +1,43 @@
+package com.hexmoor.server.bootstrap;
+
+import static com.hexmoor.server.bootstrap.LogActivity.State.ADVANCING;
+import static com.hexmoor.server.bootstrap.LogActivity.State.IDLE;
+import static com.hexmoor.server.bootstrap.LogActivity.State.UNKNOWN;
+import static com.hexmoor.server.bootstrap.LogActivity.State.UNREADY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.runtime.NodeStatus;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class LogActivityTest {
+    @Test
+    void learningThePositionIsNoTraffic() {
+        assertThat(findFirstMillis(1000, millis -> millis < 1000 ? 0 : 500)).isEqualTo(Map.of(UNKNOWN, 0, IDLE, 1200));
+    }
+
+    @Test
+    void aNodeThatReachesNoClusterStopsWaiting() {
+        assertThat(findFirstMillis(Integer.MAX_VALUE, _ -> 0)).isEqualTo(Map.of(UNKNOWN, 0, UNREADY, 4950));
+    }
+
+    @Test
+    void theLogIsIdleTwoSecondsAfterItsLastAdvance() {
+        assertThat(findFirstMillis(0, millis -> Math.min(millis, 7000)))
+                .isEqualTo(Map.of(UNKNOWN, 0, ADVANCING, 50, IDLE, 9000));
+    }
+
+    private static Map<LogActivity.State, Integer> findFirstMillis(int readyMillis, IntToLongFunction getPosition) {
+        var activity = new LogActivity();
+        Map<LogActivity.State, Integer> firstMillis = new EnumMap<>(LogActivity.State.class);
+        for (int millis = 0; millis < 20_000; millis += LogActivity.POLL_MILLIS) {
+            var status =
+                    new NodeStatus(millis >= readyMillis, false, getPosition.applyAsLong(millis), List.of(), List.of());
+            firstMillis.putIfAbsent(activity.addSample(status), millis);
+        }
+        return firstMillis;
+    }
+}

@@ -1,0 +1,15 @@
+package com.hexmoor.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.config.Role;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ScratchTrafficTest {
+    @ParameterizedTest
+    @EnumSource
+    void theScratchClusterCommitsTransfersAndEveryReplayMatches(Role role) {
+        assertThat(ScratchTraffic.runTransfers(role, 2)).isGreaterThan(2000);
+    }
+}
