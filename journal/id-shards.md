@@ -4,8 +4,8 @@
 Parsing, id claims and the history depend only on the log, so other machines could do them and send a ledger only its own legs.
 We had estimated 4,000,000 to 6,000,000/s for that.
 
-**Decision.** That stage stays on the ledger's [own workers](worker-threads.md). Id shards raised saturation by 27% for 44% more cores,
-and at half of that load they missed a p99 of 50 ms in all three runs. The prototype is commit `16e2025e`, on top of `800d320`; the
+**Decision.** That stage stays on the ledger's [own workers](worker-threads.md). Id shards raised saturation by 27%, or 22% over the improved workers,
+for 44% more cores. At half of that load they missed a p99 of 50 ms in all three runs. The prototype is commit `16e2025e`, on top of `800d320`; the
 present tree does not contain it.
 
 ## The prototype
@@ -108,12 +108,12 @@ and it slowed the third pair too. These are the first and the third, all verifie
   load. Workers and background threads were already doing most of what the shards took. On the prototype's saturated thread, half of the samples
   were in checking and applying legs and 15% in other ledgers' results. Decoding legs and their history took 25%, in a run where the replica
   chose not to use its workers; without that too, the design would gain another third at most.
-- **The two designs do not add up.** On `7fc21e34`'s saturated thread, parsing, decoding, claiming and waiting for them were 21% of the samples.
+- **Workers and shards remove the same work.** On `7fc21e34`'s saturated thread, parsing, decoding, claiming and waiting for them were 21% of the samples.
   We did not build shards on top of it.
-- **A transfer costs a shard's thread as much as it had cost USD's,** 600 to 800 ns of a slow machine, so two shards were slower than none.
+- **A transfer costs a shard's thread more than it had cost USD's,** 550 to 800 ns, so two shards were slower than none.
   A third of that is encoding legs, which is new work.
 - **Legs were to take 12 B instead of 49.** With positions, ranks and results, USD received 19 B for each of its operations instead of 39. Its relay is on the same
-  machine, so there was nothing to gain by shortening today's slices.
+  machine, and an I/O thread receives them, so we did not try to shorten today's slices.
 - **A batch waits for the slowest of all shards,** cold checks included. With two busy shards the stage took 2.6 ms at p50 and 28 ms at p99, and with six 0.6 and 3 ms.
 - **The host matters more than the design.** At 1,200,000/s, the same build kept USD's thread 21% busy on one machine, and 47 to 51% on the other two.
 
