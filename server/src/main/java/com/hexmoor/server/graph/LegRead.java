@@ -34,13 +34,6 @@ public final class LegRead {
         return Outcome.getCode((int) read);
     }
 
-    /** Returns the smaller of two passing reads, or the other one if either is PASSED. */
-    public static long selectTighter(long first, long second) {
-        // This rotation makes PASSED the largest value, without a branch.
-        long mask = (1L << (MARGIN_BITS + CODE_BITS)) - 1;
-        return (Math.min((int) ((first - 1) & mask), (int) ((second - 1) & mask)) + 1) & mask;
-    }
-
     /** Returns the read of a check that passes by unsignedMargin. */
     public static long encodeMargin(long unsignedMargin) {
         return saturate(unsignedMargin) << CODE_BITS;

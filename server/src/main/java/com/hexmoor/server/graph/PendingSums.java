@@ -165,6 +165,13 @@ public final class PendingSums extends Padded {
         return ~tag;
     }
 
+    /** Undoes {@link #addUnorderedLeg}, which returned handle. */
+    public void removeUnorderedLeg(int handle, long amount) {
+        if (subtractLeg(~handle, amount) == 0) {
+            releaseTag(~handle);
+        }
+    }
+
     void trimSpare(long maxSpareBytes) {
         if ((records.length - 3L * STRIDE * tags.getUsedCount()) * Long.BYTES > maxSpareBytes) {
             records = Arrays.copyOf(

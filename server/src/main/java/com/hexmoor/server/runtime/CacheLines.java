@@ -28,6 +28,15 @@ public final class CacheLines {
     }
 
     /** The caller must consume the result. */
+    public static long load(boolean[] values, int start, int limit) {
+        long sum = 0;
+        for (int index = start; index < limit; index += LINE_BYTES) {
+            sum += values[index] ? 1 : 0;
+        }
+        return sum;
+    }
+
+    /** The caller must consume the result. */
     public static long load(byte[] values, int start, int limit) {
         long sum = 0;
         for (int index = start; index < limit; index += LINE_BYTES) {

@@ -176,6 +176,36 @@ public final class AccountTable extends Padded {
         records[offset + BALANCE] += amount;
     }
 
+    /** Passes the accounts in the first count slots to the running snapshots, as a write would. A slot may be -1. */
+    public void preserveForSnapshots(long[] slots, int count) {
+        for (int item = 0; item < count && !activeSnapshots.isEmpty(); item++) {
+            if (slots[item] >= 0) {
+                prepareWrite(getRecords(slots[item]), (int) slots[item]);
+            }
+        }
+    }
+
+    /**
+     * Like {@link #addToBalanceAndSetTag}, for short loops. {@link #preserveForSnapshots} must precede it, and
+     * {@link #hashAmounts} must follow.
+     */
+    public void addUnhashed(long slot, long amount, int tag) {
+        long[] records = getRecords(slot);
+        int offset = (int) slot;
+        records[offset + BALANCE] += amount;
+        records[offset + METADATA] = (records[offset + METADATA] & encodeState(STATE_MASK)) | epoch << EPOCH_SHIFT;
+        storeTag(records, offset, tag);
+    }
+
+    /** Adds to the table's hash the amounts in [start, limit), which were added to the accounts in the same elements. */
+    public void hashAmounts(long[] numbers, long[] amounts, int start, int limit) {
+        long sum = 0;
+        for (int item = start; item < limit; item++) {
+            sum += amounts[item] * getBalanceWeight(~numbers[item]);
+        }
+        stateHash += sum;
+    }
+
     public void setTerms(long slot, long overdraftLimit, int state) {
         long[] records = getRecords(slot);
         int offset = (int) slot;

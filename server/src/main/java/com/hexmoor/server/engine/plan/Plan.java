@@ -38,6 +38,7 @@ public final class Plan extends Padded {
     int firstIndex;
     int operationCount;
     boolean hasOnlyTransfers;
+    boolean hasKnownOutcomes;
 
     PlanChecks checks = new PlanChecks(1);
 
@@ -124,9 +125,13 @@ public final class Plan extends Padded {
         return (descriptors[operation] & EXPIRED_FLAG) != 0;
     }
 
-    /** See {@link OrdinaryTransfers}. */
-    boolean hasOrdinaryLegs(int operation) {
-        return (descriptors[operation] & ORDINARY_FLAG) != 0;
+    /** Returns the first operation from start on that is not among {@link OrdinaryTransfers} with a fast route. */
+    int findOrdinaryLimit(int start) {
+        int limit = start;
+        while (limit < operationCount && routes[limit] != GENERAL && (descriptors[limit] & ORDINARY_FLAG) != 0) {
+            limit++;
+        }
+        return limit;
     }
 
     boolean isOpen(int operation) {
@@ -173,11 +178,13 @@ public final class Plan extends Padded {
         firstIndex = newFirstIndex;
         operationCount = count;
         hasOnlyTransfers = true;
+        hasKnownOutcomes = false;
         if (count > routes.length) {
             growOperations(count);
         }
         Arrays.fill(isRepeat, 0, count, false);
         Arrays.fill(isPending, 0, count, false);
+        Arrays.fill(checks.awaitsOtherLedgers, false);
     }
 
     void reserveChecks(int checkCount) {
@@ -203,9 +210,13 @@ public final class Plan extends Padded {
         // A replayed record has no slot, so only the general decision can store its outcome.
         byte knownRoute = knownOutcome == Outcome.COMMITTED ? DIRECT : GENERAL;
         boolean isRecord = knownOutcome != Outcome.UNDECIDED || input.inHistory;
+        hasKnownOutcomes |= isRecord;
         routes[operation] = (flags & EXPIRED_FLAG) != 0 ? GENERAL : isRecord ? knownRoute : route;
         descriptors[operation] = shape | idRank << ID_RANK_SHIFT | flags;
         checkStarts[operation + 1] = checkLimit;
+        for (int check = checkStarts[operation]; routes[operation] == REMOTE && check < checkLimit; check++) {
+            checks.awaitsOtherLedgers[check] = true;
+        }
     }
 
     void writeRecords(History history) {

@@ -16,13 +16,11 @@ public final class PlanRunner extends Padded {
     private final OutcomeRecorder recorder;
     private final History history;
 
-    // The run of committed single-ledger operations that is not yet published; empty while rangeFirst is 0.
-    private long rangeFirst;
-    private long rangeLast;
+    /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
+    private int firstUnrecorded;
 
-    // The plan's commits that the recorder has not yet counted.
-    private long committedHash;
-    private int committedCount;
+    private int[] selectedOperations = {};
+    private short[] outcomes = {};
 
     public PlanRunner(
             Accounts accounts, DependencyGraph graph, Decider decider, OutcomeRecorder recorder, History history) {
@@ -42,53 +40,59 @@ public final class PlanRunner extends Padded {
     /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan) {
         accounts.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
-        committedHash = 0;
-        committedCount = 0;
-        for (int operation = 0; operation < plan.operationCount; operation++) {
-            if (!plan.hasOnlyTransfers) {
+        if (outcomes.length < plan.operationCount) {
+            outcomes = new short[plan.routes.length];
+            selectedOperations = new int[plan.routes.length];
+        }
+        firstUnrecorded = 0;
+        for (int operation = 0, ordinaryLimit = 0; operation < plan.operationCount; operation++) {
+            if (plan.hasOnlyTransfers) {
+                ordinaryLimit = plan.findOrdinaryLimit(Math.max(operation, ordinaryLimit));
+                operation = runOrdinaryOperations(plan, operation, ordinaryLimit);
+            } else {
                 prepareAmidAdministration(plan, operation);
             }
-            if (!tryRunOrdinaryOperation(plan, operation)) {
+            if (operation < plan.operationCount) {
                 runOperation(plan, operation);
             }
         }
-        publishRange(plan);
-        recorder.countOutcomes(plan.getPosition(0), committedHash, committedCount);
+        recordCommits(plan, firstUnrecorded, plan.operationCount);
         graph.drain();
     }
 
-    private boolean tryRunOrdinaryOperation(Plan plan, int operation) {
-        if (plan.routes[operation] == Plan.GENERAL || !plan.hasOrdinaryLegs(operation)) {
-            return false;
-        }
+    /**
+     * Runs operations from start on as long as they clearly pass, and returns the index after them. Each part of the work has a
+     * short loop of its own, whose iterations the processor overlaps.
+     */
+    private int runOrdinaryOperations(Plan plan, int start, int limit) {
         PlanChecks checks = plan.checks;
-        int start = plan.getCheckStart(operation);
-        int limit = plan.getCheckLimit(operation);
-        long tightestRead = accounts.tryAddLegs(checks, start, limit);
-        if (tightestRead < 0) {
-            return false;
+        int checkLimit = accounts.addOrdinaryLegs(checks, plan.getCheckStart(start), plan.getCheckStart(limit));
+        int end = start;
+        int remoteCount = 0;
+        for (; end < limit && plan.getCheckLimit(end) <= checkLimit; end++) {
+            selectedOperations[remoteCount] = end;
+            remoteCount += plan.routes[end] - Plan.DIRECT;
         }
-        if (plan.routes[operation] == Plan.DIRECT) {
-            recordCommit(plan, operation);
-        } else {
-            addPassedOperation(plan, operation, tightestRead);
-            for (int check = start; check < limit; check++) {
-                graph.addPassedCheck(
-                        checks.getRank(check), accounts.addToPendingSums(checks, check), checks.amounts[check]);
-            }
+        accounts.completeLegs(checks, plan.getCheckStart(start), plan.getCheckStart(end), checkLimit);
+        for (int item = 0; item < remoteCount; item++) {
+            addPassedOperation(plan, selectedOperations[item]);
         }
-        return true;
+        return end;
     }
 
     private void runOperation(Plan plan, int operation) {
         if (evaluateChecks(plan, operation) < 0 || plan.routes[operation] == Plan.GENERAL) {
+            // A repeat reads the outcome of its original.
+            recordCommits(plan, firstUnrecorded, operation);
+            firstUnrecorded = operation + 1;
             runGeneralOperation(plan, operation);
         } else if (plan.routes[operation] == Plan.DIRECT) {
             applyChecks(plan, operation);
-            recordCommit(plan, operation);
         } else {
-            addPassedOperation(plan, operation, plan.findTightestRead(operation));
-            addPassedChecks(plan, operation);
+            for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+                accounts.addPassedCheck(plan.checks, check, plan.getPosition(operation));
+            }
+            addPassedOperation(plan, operation);
         }
     }
 
@@ -112,25 +116,32 @@ public final class PlanRunner extends Padded {
         }
     }
 
-    private void recordCommit(Plan plan, int operation) {
-        if (!plan.input.inHistory) {
-            history.setOutcome(plan.getHistorySlot(operation), Outcome.COMMITTED);
+    /** Stores, counts and publishes the outcomes of the DIRECT operations in [start, limit). The others must be REMOTE. */
+    private void recordCommits(Plan plan, int start, int limit) {
+        long hashSum = 0;
+        int committedCount = 0;
+        for (int operation = start; operation < limit; operation++) {
+            // A branch on the route would be unpredictable.
+            int directMask = plan.routes[operation] - Plan.REMOTE;
+            hashSum += OutcomeHash.hashOutcome(plan.getPosition(operation), Outcome.COMMITTED) & directMask;
+            committedCount -= directMask;
+            outcomes[operation] = (short) ((Outcome.COMMITTED & directMask) | (Outcome.UNDECIDED & ~directMask));
         }
-        long position = plan.getPosition(operation);
-        committedHash += OutcomeHash.hashOutcome(position, Outcome.COMMITTED);
-        committedCount++;
-        if (plan.isMultiLedger(operation)) {
-            recorder.results.addOutcome(position, Outcome.COMMITTED, 0, 0);
-        } else {
-            rangeFirst = rangeFirst == 0 ? position : rangeFirst;
-            rangeLast = position;
+        if (committedCount > 0) {
+            recorder.countOutcomes(plan.getPosition(start), hashSum, committedCount);
+            for (int operation = start; operation < limit && !plan.input.inHistory; ) {
+                operation += history.setOutcomes(plan.getHistorySlot(operation), outcomes, operation, limit);
+            }
+            publishCommits(plan, start, limit);
         }
     }
 
-    private void publishRange(Plan plan) {
-        if (rangeFirst != 0) {
-            recorder.results.addCommittedRange(plan.ledger, rangeFirst, rangeLast);
-            rangeFirst = 0;
+    private void publishCommits(Plan plan, int start, int limit) {
+        recorder.results.addCommittedRange(plan.ledger, plan.getPosition(start), plan.getPosition(limit - 1));
+        for (int operation = start; operation < limit && plan.hasKnownOutcomes; operation++) {
+            if (plan.routes[operation] == Plan.DIRECT && plan.isMultiLedger(operation)) {
+                recorder.results.addOutcome(plan.getPosition(operation), Outcome.COMMITTED, 0, 0);
+            }
         }
     }
 
@@ -145,7 +156,7 @@ public final class PlanRunner extends Padded {
     }
 
     /** Adds an operation that has passed here and waits only for other ledgers. */
-    private void addPassedOperation(Plan plan, int operation, long tightestRead) {
+    private void addPassedOperation(Plan plan, int operation) {
         long position = plan.getPosition(operation);
         graph.addPassedOperation(
                 position,
@@ -154,21 +165,14 @@ public final class PlanRunner extends Padded {
                 plan.getIdRank(operation),
                 plan.packedParticipants[operation],
                 plan.getHistorySlot(operation));
-        recorder.results.addPassed(position, plan.getIdRank(operation), tightestRead);
-    }
-
-    private void addPassedChecks(Plan plan, int operation) {
+        recorder.results.addPassed(position, plan.getIdRank(operation), plan.findTightestRead(operation));
         PlanChecks checks = plan.checks;
         for (int check = plan.getCheckStart(operation), limit = plan.getCheckLimit(operation); check < limit; check++) {
-            accounts.addPassedCheck(checks, check, plan.getPosition(operation));
             graph.addPassedCheck(checks.getRank(check), checks.handles[check], checks.amounts[check]);
         }
     }
 
     private void runGeneralOperation(Plan plan, int operation) {
-        if (!plan.isMultiLedger(operation)) {
-            publishRange(plan);
-        }
         if (plan.isRepeat[operation]) {
             decider.decideRepeat(plan, operation);
             return;

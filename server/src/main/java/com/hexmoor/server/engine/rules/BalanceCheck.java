@@ -18,16 +18,17 @@ public final class BalanceCheck extends Padded {
     public int code;
 
     /**
-     * Returns the read of a leg on an open account if it passes far from any overflow, and otherwise UNSETTLED. The amount
-     * and the account's undecided amounts must be small enough for {@link com.hexmoor.server.graph.PendingSums}.
+     * Returns whether a leg on an open account passes, far from any overflow. The amount and the account's undecided amounts
+     * must be small enough for {@link com.hexmoor.server.graph.PendingSums}.
      */
-    public static long evaluateOrdinaryLeg(long lowestBalance, long overdraftLimit, long amount) {
-        long debitMask = amount >> 63;
-        long newBalance = lowestBalance + amount;
-        boolean isOrdinary = (lowestBalance + (1L << ORDINARY_BALANCE_BITS)) >>> (ORDINARY_BALANCE_BITS + 1) == 0;
-        return isOrdinary && (newBalance & debitMask) >= -overdraftLimit
-                ? LegRead.encodeMargin(newBalance + overdraftLimit) & debitMask
-                : LegRead.UNSETTLED;
+    public static boolean passesClearly(long lowestBalance, long overdraftLimit, long amount) {
+        return (lowestBalance + (1L << ORDINARY_BALANCE_BITS)) >>> (ORDINARY_BALANCE_BITS + 1) == 0
+                && ((lowestBalance + amount) & amount >> 63) >= -overdraftLimit;
+    }
+
+    /** Returns the read of a leg that {@link #passesClearly}. */
+    public static long encodePassingRead(long lowestBalance, long overdraftLimit, long amount) {
+        return LegRead.encodeMargin(lowestBalance + amount + overdraftLimit) & amount >> 63;
     }
 
     /** Sets the check of a leg whose net amount is amount. */

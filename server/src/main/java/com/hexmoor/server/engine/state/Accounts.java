@@ -32,9 +32,6 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     final PendingSums sums;
     public final Scheduling scheduling;
 
-    /** Keeps the prefetching loads from being optimized away. */
-    int prefetchSum;
-
     private final BalanceCheck rule = new BalanceCheck();
 
     private BigInteger restoredIssued = BigInteger.ZERO;
@@ -96,43 +93,48 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         table.markCheckpointed();
     }
 
-    /** Sets the slots of the first count checks, and loads what evaluating them needs into the cache. */
+    /** Sets the slots of the first count checks, loads their accounts into the cache, and prepares those for writes. */
     public void prepareChecks(PlanChecks checks, int count) {
         findSlots(checks.accounts, checks.slots, count);
-        int sum = 0;
-        for (int check = 0; check < count; check++) {
-            sum += getTag(checks.accounts[check], Math.max(0, checks.slots[check]));
-        }
-        prefetchSum = sum;
+        table.preserveForSnapshots(checks.slots, count);
     }
 
     /**
-     * The shortcut for nearly all transfers. If the ordinary legs in [start, limit) clearly pass on accounts that have no queue,
-     * adds them to the table, and returns the smallest of their reads. Otherwise changes no balance, and returns UNSETTLED.
+     * The shortcut for nearly all transfers. Adds the ordinary legs from start on to their accounts, as long as each clearly
+     * passes on an account without a queue, and returns the index after them. {@link #completeLegs} must follow.
      */
-    public long tryAddLegs(PlanChecks checks, int start, int limit) {
-        long tightestRead = LegRead.PASSED;
+    public int addOrdinaryLegs(PlanChecks checks, int start, int limit) {
         for (int check = start; check < limit; check++) {
-            long read = tryAddLeg(checks.accounts[check], checks.slots[check], checks.amounts[check]);
-            if (read < 0) {
-                subtractLegs(checks, start, check);
-                return LegRead.UNSETTLED;
+            long slot = checks.slots[check];
+            if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
+                return check;
             }
-            tightestRead = LegRead.selectTighter(tightestRead, read);
+            int tag = getTag(checks.accounts[check], slot);
+            long amount = checks.amounts[check];
+            long lowestBalance = sums.getLowestBalance(tag, table.getBalance(slot));
+            long overdraftLimit = table.getOverdraftLimit(slot);
+            if (!sums.acceptsUnorderedLeg(tag) || !BalanceCheck.passesClearly(lowestBalance, overdraftLimit, amount)) {
+                return check;
+            }
+            if (checks.awaitsOtherLedgers[check]) {
+                checks.reads[check] = BalanceCheck.encodePassingRead(lowestBalance, overdraftLimit, amount);
+                tag = tag == 0 ? sums.createTag(checks.accounts[check]) : tag;
+                checks.handles[check] = sums.addUnorderedLeg(tag, amount);
+            }
+            table.addUnhashed(slot, amount, tag);
         }
-        return tightestRead;
+        return limit;
     }
 
-    /** Makes a leg that {@link #tryAddLegs} has added undecided, and returns its handle. */
-    public int addToPendingSums(PlanChecks checks, int check) {
-        long slot = checks.slots[check];
-        // Adding the leg has dropped a stale tag.
-        int tag = table.getTag(slot);
-        if (tag == 0) {
-            tag = sums.createTag(checks.accounts[check]);
-            table.setTag(slot, tag);
+    /** Keeps the legs in [start, keptLimit) that {@link #addOrdinaryLegs} has added, and removes those up to addedLimit. */
+    public void completeLegs(PlanChecks checks, int start, int keptLimit, int addedLimit) {
+        table.hashAmounts(checks.accounts, checks.amounts, start, addedLimit);
+        for (int check = keptLimit; check < addedLimit; check++) {
+            table.addToBalance(checks.slots[check], -checks.amounts[check]);
+            if (checks.awaitsOtherLedgers[check]) {
+                sums.removeUnorderedLeg(checks.handles[check], checks.amounts[check]);
+            }
         }
-        return sums.addUnorderedLeg(tag, checks.amounts[check]);
     }
 
     /** Sets and returns check's read as of the last executed operation. Changes no account. */
@@ -274,28 +276,6 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     public void bindUpdate(long account, int newState, Entry entry) {
         rule.setForUpdate(getState(account), newState);
         entry.setCheck(rule.code, rule.minimum, rule.maximum);
-    }
-
-    private long tryAddLeg(long account, long slot, long amount) {
-        if (slot < 0 || table.getState(slot) != Operation.STATE_OPEN) {
-            return LegRead.UNSETTLED;
-        }
-        int tag = getTag(account, slot);
-        if (!sums.acceptsUnorderedLeg(tag)) {
-            return LegRead.UNSETTLED;
-        }
-        long read = BalanceCheck.evaluateOrdinaryLeg(
-                sums.getLowestBalance(tag, table.getBalance(slot)), table.getOverdraftLimit(slot), amount);
-        if (read >= 0) {
-            table.addToBalanceAndSetTag(slot, amount, tag);
-        }
-        return read;
-    }
-
-    private void subtractLegs(PlanChecks checks, int start, int limit) {
-        for (int check = start; check < limit; check++) {
-            table.addToBalance(checks.slots[check], -checks.amounts[check]);
-        }
     }
 
     private long evaluateUncommon(PlanChecks checks, int check) {

@@ -21,6 +21,9 @@ public final class PlanChecks {
     /** A leg's net amount or an opening balance; otherwise 0. */
     public final long[] amounts;
 
+    /** Whether the leg's operation stays undecided even if all of its checks here pass. */
+    public final boolean[] awaitsOtherLedgers;
+
     // Written by execution.
     public final long[] slots;
     public final long[] reads;
@@ -35,6 +38,7 @@ public final class PlanChecks {
         accounts = new long[capacity];
         amounts = new long[capacity];
         descriptors = new int[capacity];
+        awaitsOtherLedgers = new boolean[capacity];
         slots = new long[capacity];
         reads = new long[capacity];
         handles = new int[capacity];
@@ -46,6 +50,7 @@ public final class PlanChecks {
         System.arraycopy(accounts, 0, copy.accounts, 0, accounts.length);
         System.arraycopy(amounts, 0, copy.amounts, 0, amounts.length);
         System.arraycopy(descriptors, 0, copy.descriptors, 0, descriptors.length);
+        System.arraycopy(awaitsOtherLedgers, 0, copy.awaitsOtherLedgers, 0, awaitsOtherLedgers.length);
         copy.parameters = Arrays.copyOf(parameters, parameters.length == 0 ? 0 : 2 * capacity);
         return copy;
     }
@@ -69,7 +74,7 @@ public final class PlanChecks {
     /** Loads what decoding wrote of the first count checks. The caller must consume the result. */
     public long loadDecoded(int count) {
         return CacheLines.load(accounts, 0, count)
-                + CacheLines.load(amounts, 0, count)
+                + CacheLines.load(amounts, 0, count) + CacheLines.load(awaitsOtherLedgers, 0, count)
                 + CacheLines.load(descriptors, 0, count);
     }
 

@@ -163,6 +163,11 @@ public final class History {
         tail.blocks.initializeOutcome(slot, outcome);
     }
 
+    /** Sets the outcomes of reserved records from firstSlot on to some leading elements of [start, limit); returns how many. */
+    public int setOutcomes(long firstSlot, short[] outcomes, int start, int limit) {
+        return tail.blocks.initializeOutcomes(firstSlot, outcomes, start, limit);
+    }
+
     /** Sets the outcome of a record of any age. */
     public void setOutcomeAt(long position, int outcome) {
         tail.update(position, outcome, RecordDetails.NONE);

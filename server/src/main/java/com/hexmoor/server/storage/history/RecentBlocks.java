@@ -60,6 +60,10 @@ final class RecentBlocks {
         getBlock(slot >>> RecordBlock.INDEX_BITS).initializeOutcome(getIndex(slot), outcome);
     }
 
+    int initializeOutcomes(long firstSlot, short[] outcomes, int start, int limit) {
+        return getBlock(firstSlot >>> RecordBlock.INDEX_BITS).initializeOutcomes(getIndex(firstSlot), outcomes, start, limit);
+    }
+
     /** Appends the records of an encoded block. */
     void restoreBlock(byte[] bytes) {
         var source = new RecordBlock(0);

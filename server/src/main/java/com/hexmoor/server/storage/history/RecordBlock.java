@@ -133,6 +133,13 @@ final class RecordBlock {
         outcomes[index] = (short) outcome;
     }
 
+    /** Like {@link #initializeOutcome} for as many elements of [start, limit) as there are records; returns that number. */
+    int initializeOutcomes(int firstIndex, short[] newOutcomes, int start, int limit) {
+        int copiedCount = Math.min(limit - start, count - firstIndex);
+        System.arraycopy(newOutcomes, start, outcomes, firstIndex, copiedCount);
+        return copiedCount;
+    }
+
     /** Sets the outcome unless it is UNDECIDED, and the fields that are set in addedDetails. */
     void update(int index, int outcome, RecordDetails addedDetails) {
         encoded = null;

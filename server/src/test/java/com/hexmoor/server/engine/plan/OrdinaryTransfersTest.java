@@ -53,8 +53,8 @@ class OrdinaryTransfersTest {
             long overdraftLimit = drawMagnitude();
             long amount = drawSigned();
             long lowest = random.nextBoolean() ? drawSigned() : -overdraftLimit - amount + random.nextInt(-1, 2);
-            long read = BalanceCheck.evaluateOrdinaryLeg(lowest, overdraftLimit, amount);
-            if (PendingSums.isSummable(amount) && read != LegRead.UNSETTLED) {
+            long read = BalanceCheck.encodePassingRead(lowest, overdraftLimit, amount);
+            if (PendingSums.isSummable(amount) && BalanceCheck.passesClearly(lowest, overdraftLimit, amount)) {
                 passedCount++;
                 BalanceCheck rule = new BalanceCheck().setForLeg(overdraftLimit, Operation.STATE_OPEN, amount);
                 long highest = lowest + (drawMagnitude() >>> 2);
