@@ -1,4 +1,7 @@
 package com.hexmoor.server.engine;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.wire.ResultStream;
 
 import static com.hexmoor.server.engine.EngineHarness.createExchange;
 import static com.hexmoor.server.engine.EngineHarness.createOpening;
@@ -30,6 +33,25 @@ class LedgerEngineTest {
         harness.executeSlice(List.of(), 3);
         assertThat(harness.engine.getDecidedPosition()).isEqualTo(1003);
         assertThat(harness.engine.estimateUndecidedBytes()).isZero();
+    }
+
+    /** A repeat of an id conflict reaches the other replicas as a conflict. */
+    @Test
+    void resultRightAfterAnIdCheckDoesNotDecideItsRepeatAgain() {
+        var harness = new EngineHarness(Map.of());
+        harness.executeSlice(
+                List.of(createOpening(1, 100), createOpening(2, 0), createExchange(3, 1), createExchange(4, 1)));
+        long decidedCount = harness.engine.getDecidedCount();
+        var results = new ResultStream();
+        results.addOutcome(4, Outcome.ID_CONFLICT, 0, 0);
+        var resultBytes = new ByteWriter();
+        results.drainTo(resultBytes);
+
+        harness.engine.getIdCheckListener().onRepeat(4, 3, 1, Outcome.ID_CONFLICT, true);
+        harness.engine.applyResults(new ByteReader(resultBytes.toByteArray()));
+
+        assertThat(harness.engine.getDecidedCount()).isEqualTo(decidedCount + 1);
+        assertThat(harness.readStoredOutcome(4)).isEqualTo(Outcome.REPEAT);
     }
 
     @Test

@@ -117,6 +117,8 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
             history.setOriginalAt(position, originalPosition, originalTimeMillis);
             graph.addOutcome(decision, Outcome.getConflict(decision.opensAccount));
         }
+        // A result that arrived before the next drain would replace this outcome.
+        graph.drain();
     }
 
     private boolean skipResult(long position) {
