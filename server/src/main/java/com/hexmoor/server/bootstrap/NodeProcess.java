@@ -103,7 +103,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         int coreCount = Runtime.getRuntime().availableProcessors();
         // A replica has few sockets and needs its cores for workers; the other roles spend theirs on sockets.
         boolean hostsReplicas = self.role().hostsReplicas();
-        int defaultWorkerCount = coreCount <= 2 ? coreCount : Math.min(coreCount - 1, ThreadedWorkerPool.MAX_WORKER_COUNT);
+        int defaultWorkerCount =
+                coreCount <= 2 ? coreCount : Math.min(coreCount - 1, ThreadedWorkerPool.MAX_WORKER_COUNT);
         workers = new ThreadedWorkerPool(hostsReplicas ? cluster.settings().getInt("workers", defaultWorkerCount) : 1);
         ioThreadCount = cluster.settings()
                 .getInt(

@@ -52,7 +52,9 @@ final class InputExecutor {
         this.pipeline = pipeline;
         Settings settings = runtime.getCluster().settings();
         parallelThreshold = LedgerEngine.getParallelThreshold(settings);
-        selectsWorkers = settings.getString("adaptive_workers", "on").equals("on");
+        // Timing both ways saves CPU where workers gain nothing, so turn it on for hosts with no idle cores. It is off
+        // because it kept saturated replicas from their workers; see journal/worker-threads.md.
+        selectsWorkers = settings.getString("adaptive_workers", "off").equals("on");
     }
 
     LogCursor getCursor() {

@@ -1,15 +1,15 @@
 package com.hexmoor.server.engine;
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.wire.ResultStream;
 
 import static com.hexmoor.server.engine.EngineHarness.createExchange;
 import static com.hexmoor.server.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.wire.ResultStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

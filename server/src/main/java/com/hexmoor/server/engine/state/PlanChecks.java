@@ -74,7 +74,8 @@ public final class PlanChecks {
     /** Loads what decoding wrote of the first count checks. The caller must consume the result. */
     public long loadDecoded(int count) {
         return CacheLines.load(accounts, 0, count)
-                + CacheLines.load(amounts, 0, count) + CacheLines.load(awaitsOtherLedgers, 0, count)
+                + CacheLines.load(amounts, 0, count)
+                + CacheLines.load(awaitsOtherLedgers, 0, count)
                 + CacheLines.load(descriptors, 0, count);
     }
 

@@ -61,7 +61,8 @@ final class RecentBlocks {
     }
 
     int initializeOutcomes(long firstSlot, short[] outcomes, int start, int limit) {
-        return getBlock(firstSlot >>> RecordBlock.INDEX_BITS).initializeOutcomes(getIndex(firstSlot), outcomes, start, limit);
+        return getBlock(firstSlot >>> RecordBlock.INDEX_BITS)
+                .initializeOutcomes(getIndex(firstSlot), outcomes, start, limit);
     }
 
     /** Appends the records of an encoded block. */
