@@ -44,7 +44,7 @@ public final class LibraryConnection implements Connection {
     private boolean open = true;
     private boolean isTickScheduled;
 
-    /** onSaturationRefusal runs on each refusal for too many waiting checks, which the library may hide by a retry. */
+    /** onSaturationRefusal runs on each refusal for waiting checks or ids, which the library may hide by a retry. */
     public LibraryConnection(
             SimulatedCluster cluster, LedgerCodes ledgers, String token, Runnable onSaturationRefusal) {
         this.onSaturationRefusal = onSaturationRefusal;
@@ -110,7 +110,7 @@ public final class LibraryConnection implements Connection {
     private void detectSaturation(ByteReader frame) {
         String text =
                 new String(frame.getArray(), frame.getOffset(), frame.getRemaining(), StandardCharsets.ISO_8859_1);
-        if (text.contains("too many checks")) {
+        if (text.contains("too many checks") || text.contains("needs the archive")) {
             onSaturationRefusal.run();
         }
     }

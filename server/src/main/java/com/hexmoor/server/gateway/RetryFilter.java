@@ -82,7 +82,9 @@ final class RetryFilter {
         if (!needsLookup(connection, operation)) {
             return Verdict.ADMIT;
         }
-        return mayWait ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
+        // Like free space in the window, free capacity is used even by a queue that has overflowed.
+        boolean mayStart = lookups.hasCapacity(connection.getUsage().retries) && !isExpiring(frame);
+        return mayWait || mayStart ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
     }
 
     long doWork(long nowNanos) {
@@ -91,6 +93,10 @@ final class RetryFilter {
             overtakenItems.removeIf(item -> tryAnswerOvertaken(item, nowNanos));
         }
         return overtakenItems.isEmpty() ? Long.MAX_VALUE : nextSweepNanos;
+    }
+
+    private boolean isExpiring(QueuedFrame frame) {
+        return admission.getServiceNanos() - frame.arrivalServiceNanos > settings.overloadGraceNanos();
     }
 
     private boolean needsLookup(ClientConnection connection, Operation operation) {
@@ -189,8 +195,7 @@ final class RetryFilter {
             if (!lookups.hasCapacity(usage.retries)) {
                 return;
             }
-            if (admission.getServiceNanos() - frame.arrivalServiceNanos > settings.overloadGraceNanos()
-                    && !frame.equals(connection.queuedFrames.getFirst())) {
+            if (isExpiring(frame) && !frame.equals(connection.queuedFrames.getFirst())) {
                 continue;
             }
             FrameLookups scan = frame.getOrCreateLookups();

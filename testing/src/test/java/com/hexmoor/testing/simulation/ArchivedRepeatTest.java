@@ -9,6 +9,16 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ArchivedRepeatTest {
+    @Test
+    void aFrameThatOverflowsItsQueueStillStartsLookups() {
+        var cluster = new StartedCluster(Map.of(
+                "gateway_lookup_retries", "0",
+                "gateway_grace_operations", "40",
+                "gateway_min_operations_in_flight", "40"));
+        cluster.submitTransfers(200);
+        cluster.requireFinished(30 * SECOND);
+    }
+
     /** The burst of retries exceeds the relay's window, so the gateway must fetch their outcomes from replicas. */
     @Test
     void gatewayFetchesOutcomesOfRepeatsWithArchivedOriginals() {
