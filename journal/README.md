@@ -35,6 +35,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [relay-sharding](relay-sharding.md) | Relays that each serve their own ledgers |
+| [flat-evaluator](flat-evaluator.md) | The root's graph in flat arrays, and the separate gains of ranges, filtering and ticks |
 | [relay-topology](relay-topology.md) | A mesh, a star or a tree; its leaves were replaced by relay-sharding |
 | [relay-cost](relay-cost.md) | The root relay's time per transfer; its evaluator was replaced by relay-sharding |
 

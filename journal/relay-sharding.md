@@ -98,4 +98,4 @@ An earlier prefetch had been slower because it decoded each record twice. On the
 
 **Wrong guess.** We expected young objects allocated in order to be as good as flat arrays. In steady state the first access to an operation
 was still a third of the time, and under a backlog the collector pays for each object. Arrays of longs would halve the bytes and end the copying.
-They were not built, because USD's thread saturates first.
+They were [built later](flat-evaluator.md).

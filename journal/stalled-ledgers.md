@@ -94,6 +94,32 @@ second stall of the same cluster showed no dip, and compiler threads took three 
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, which compiles branches that were never taken, left a similar dip.
 On 32 cores, `stalled-ledger --duration 20` at `fa13b7f` kept 98.9% in the first 10 s of a first stall, with a gap of 78 ms.
 
+## The return, and memory with default settings
+
+With default settings, memory grew by 5.4% in the last three minutes, and the other ledgers stopped for 5 s when EUR returned. We first suspected
+admission, whose charges can last 4.5 s. But the gateways reported a backlog on every other ledger, which grew by one second each second.
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| A repair round asked every participant, and each request woke a history thread, even with nothing to look up | Answering took 37% of a node thread that was hardly ever idle | Twelve rounds in thirteen ask only the participants that have sent no read. An empty lookup is skipped. |
+| Gateways repeat a waiting balance read each second, and replicas kept every attempt | 173,000 requests on one node after 240 s, and 227,000 after 420 s. Each rescan visited them. | An account whose reads have waited a second takes no more. |
+| A node that fell 0.6 s behind found all relays silent, and left its feed. They keep batches for 1.5 s, so all of its replicas had to turn to the log. | USD executed nothing for 4 s while it still reported. Reproduced in the simulator. | The subscription stays until another relay is stable. |
+| Id filters grew toward a third of each heap | 339 of the 925 MiB that three minutes added | A local cluster allocates 5% at start. Other clusters reserve their heaps, so their resident memory is constant, and they keep the third. |
+
+The runs below have 18 nodes and the generator on one machine, at 50,000/s. The first three remedies were measured only together.
+
+| Build and machine | Stall; accounts | The others' rate in the first 10 s; in the 10 s from the return | Growth: resident; live heap |
+|---|---|---|---|
+| Before, eight cores, profiled | 120 s; 1 million | 44%; USD unavailable for 4 s | 2.3%; 3.0% |
+| Before, with fixed filters | 600 s; 30 million | 99%; refusals for 6 s | 0.6%; 1.5% |
+| After, eight cores, profiled | 120 s; 1 million | 102%; 95% | 1.1%; 1.5% |
+| After, eight cores | 300 s; 3 million | 100%; 64%, with a gap of 254 ms | 0.8%; 2.1% |
+| After, eight cores | 600 s; 30 million | 99%; 48%, with a gap of 482 ms | 0.2%; 0.9% |
+
+**Eight cores still dip.** They had no idle time for 9 s after the return. Compiler threads took about 40%, because the return takes new branches in
+all 18 JVMs. From the fourth second on, sealing and archiving the segments that the stall had held back took about 20%. A ledger node's thread then got
+an eighth of a core. Lower priorities for those threads were not tried.
+
 ## A stopping gateway
 
 A rolling restart refused 8.4% of 50,000 transfers a second, with a gap of 3.3 s. We suspected the admission of lagging
