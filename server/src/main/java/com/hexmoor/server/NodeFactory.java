@@ -6,6 +6,7 @@ import com.hexmoor.server.replica.LedgerNode;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerNode;
+import com.hexmoor.server.shard.ShardNode;
 
 /** Creates the logic of a node, for production and for the simulator. */
 public final class NodeFactory {
@@ -16,6 +17,7 @@ public final class NodeFactory {
             case SEQUENCER -> new SequencerNode(runtime);
             case RELAY -> new RelayNode(runtime);
             case LEDGER, STANDBY -> new LedgerNode(runtime);
+            case SHARD -> new ShardNode(runtime);
             case GATEWAY -> new GatewayNode(runtime);
         };
     }

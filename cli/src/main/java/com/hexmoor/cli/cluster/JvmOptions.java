@@ -65,7 +65,7 @@ final class JvmOptions {
     }
 
     private List<String> selectCollector(NodeConfig node, long heapMebibytes, boolean reservesHeap) {
-        if (!node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1) {
+        if (!node.role().hostsReplicas() && node.role() != Role.RELAY && node.role() != Role.SHARD && coreCount > 1) {
             // Every client sees a pause of a gateway or of the leader. The first touch of a page is a pause too.
             long workingMebibytes = Math.min(heapMebibytes, reservesHeap ? 1024 : 256);
             return List.of(

@@ -29,6 +29,9 @@ final class StatusSummary {
         lines.add("%-12s %7s %7s".formatted("ROLE", "UP", "READY"));
         for (Role role : Role.values()) {
             long count = findNodes(role).count();
+            if (role == Role.SHARD && count == 0) {
+                continue;
+            }
             lines.add("%-12s %7s %7s"
                     .formatted(
                             role.getName(),

@@ -140,6 +140,7 @@ final class ZoneLayout {
             case SEQUENCER -> 1;
             case RELAY ->
                 1 + RelayTree.recommendLeafCount((int) findNodes(LEDGER).count());
+            case SHARD -> 0;
             case GATEWAY -> Integer.MAX_VALUE;
             case LEDGER -> ledgerCount;
             case STANDBY -> Math.ceilDiv(ledgerCount - zone, ClusterConfig.ZONE_COUNT);

@@ -70,14 +70,19 @@ public final class RecordPage {
 
         /** Copies the record at which cursor stands. */
         public void addRecord(Cursor cursor) {
+            addRecord(cursor, cursor);
+        }
+
+        /** Adds the record at cursor, with the payload at payloadCursor. */
+        public void addRecord(Cursor cursor, Cursor payloadCursor) {
             addRecord(
                     cursor.position,
                     cursor.timeMillis,
                     cursor.outcome,
                     cursor.originalPosition,
-                    cursor.in.getArray(),
-                    cursor.payloadOffset,
-                    cursor.payloadLength);
+                    payloadCursor.in.getArray(),
+                    payloadCursor.payloadOffset,
+                    payloadCursor.payloadLength);
         }
 
         public int getRecordCount() {

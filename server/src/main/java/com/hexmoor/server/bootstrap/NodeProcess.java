@@ -289,7 +289,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public BackgroundQueue createBackgroundQueue(String name) {
         // No fresh transfer waits for a replica's background work, but every one for its node thread.
-        return new ThreadedBackgroundQueue(name, !getSelf().role().hostsReplicas(), loop, onFatalError);
+        return new ThreadedBackgroundQueue(
+                name, !getSelf().role().hostsReplicas() && getSelf().role() != Role.SHARD, loop, onFatalError);
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.hexmoor.server.chunks;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -94,14 +95,15 @@ public final class ChunkCopier {
         filteredRecipients.clear();
         List<NodeConfig> sequencers = cluster.findNodes(Role.SEQUENCER);
         sequencers.forEach(sequencer -> wholeRecipients.add(sequencer.index()));
-        for (NodeConfig relay : cluster.findNodes(Role.RELAY)) {
+        boolean hasShards = new IdShards(cluster).isEnabled();
+        for (NodeConfig relay : cluster.findNodes(hasShards ? Role.SHARD : Role.RELAY)) {
             // Bytes cost less between two nodes of one machine than over the network.
             if (!relay.isLoopback()
                     && sequencers.stream()
                             .anyMatch(sequencer -> sequencer.host().equals(relay.host()))) {
                 continue;
             }
-            BitSet ledgers = servedLedgers.get(relay.index());
+            BitSet ledgers = hasShards ? new BitSet() : servedLedgers.get(relay.index());
             RecordSelection selection =
                     ledgers == null ? RecordSelection.ALL : RecordSelection.createForRelay(cluster, relay, ledgers);
             if (selection.includesAll()) {

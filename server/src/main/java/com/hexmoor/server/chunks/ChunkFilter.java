@@ -1,8 +1,10 @@
 package com.hexmoor.server.chunks;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.RecordHeader;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +52,11 @@ public final class ChunkFilter {
             output.records.clear();
             output.lastNumber = 0;
         }
-        Slice.visitRecords(chunk, 0, participants, this::addRecord);
+        if (selections.getFirst().shardCount() > 0) {
+            splitById(chunk, selections.getFirst().shardCount());
+        } else {
+            Slice.visitRecords(chunk, 0, participants, this::addRecord);
+        }
         return outputs[0].records;
     }
 
@@ -74,6 +80,20 @@ public final class ChunkFilter {
             copies.add(new ChunkCopy(original.recipients(), filtered, omittedLedgers, checksumDifference));
         }
         return copies;
+    }
+
+    private void splitById(Batch.Chunk chunk, int shardCount) {
+        var outputsByShard = new Output[shardCount][];
+        Arrays.setAll(outputsByShard, shard -> findOutputs(selection -> selection.shardIndex() == shard));
+        var header = new RecordHeader();
+        ByteReader in = new ByteReader(chunk.bytes()).wrap(chunk.bytes(), chunk.offset(), chunk.length());
+        for (long number = 1; in.hasRemaining(); number++) {
+            int offset = in.getOffset();
+            int length = in.readCount();
+            int shard =
+                    header.parsePayload(chunk.bytes(), in.skip(length), length).computeShard(shardCount);
+            copyRecord(outputsByShard[shard], number, chunk.bytes(), offset, in.getOffset() - offset);
+        }
     }
 
     private Output[] findOutputs(Predicate<RecordSelection> isIncluded) {

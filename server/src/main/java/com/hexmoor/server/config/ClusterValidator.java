@@ -3,6 +3,7 @@ package com.hexmoor.server.config;
 import static com.hexmoor.server.config.ClusterConfig.ZONE_COUNT;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
 public final class ClusterValidator {
     private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
     private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
+
+    private static final int MAX_SHARD_COUNT = 64;
 
     private ClusterValidator() {}
 
@@ -61,6 +64,13 @@ public final class ClusterValidator {
     }
 
     private static void validateRoles(Layout layout) {
+        var shardCounts = new int[ZONE_COUNT];
+        layout.nodes().forEach(node -> shardCounts[node.zone()] += node.role() == Role.SHARD ? 1 : 0);
+        require(
+                Arrays.stream(shardCounts).allMatch(count -> count == shardCounts[0] && count <= MAX_SHARD_COUNT),
+                "each zone needs the same number of id shards, at most %d, but they have %s",
+                MAX_SHARD_COUNT,
+                Arrays.toString(shardCounts));
         for (Role role : List.of(Role.SEQUENCER, Role.RELAY)) {
             var zones = new ArrayList<Integer>();
             for (NodeConfig node : layout.nodes()) {

@@ -8,7 +8,9 @@ public enum Role {
     RELAY,
     LEDGER,
     STANDBY,
-    GATEWAY;
+    GATEWAY,
+    /** See {@link IdShards}. */
+    SHARD;
 
     /** Returns the name used in files and output. */
     public String getName() {

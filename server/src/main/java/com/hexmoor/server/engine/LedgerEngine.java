@@ -3,8 +3,10 @@ package com.hexmoor.server.engine;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.engine.plan.Decider;
+import com.hexmoor.server.engine.plan.OldRepeats;
 import com.hexmoor.server.engine.plan.OutcomeRecorder;
 import com.hexmoor.server.engine.plan.Plan;
 import com.hexmoor.server.engine.plan.PlanPipeline;
@@ -66,6 +68,7 @@ public final class LedgerEngine {
     private final InputExecutor inputs;
 
     private final NodeRuntime runtime;
+    private final @Nullable OldRepeats oldRepeats;
 
     private boolean isHashingAccounts;
     private ReplicaReport.@Nullable Hash accountHash;
@@ -88,13 +91,16 @@ public final class LedgerEngine {
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        var runner = new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history);
+        boolean hasShards = new IdShards(runtime.getCluster()).isEnabled();
+        oldRepeats = hasShards ? new OldRepeats(history, recorder, runtime.createBackgroundQueue("old-repeats")) : null;
+        var runner =
+                new PlanRunner(accounts, graph, new Decider(graph, recorder, history, oldRepeats), recorder, history);
         var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
                 history,
                 runtime.getWorkers(),
-                () -> new Plan(ledger, ledgerCode, idKeys),
+                () -> new Plan(ledger, ledgerCode, idKeys, hasShards),
                 getParallelThreshold(settings));
         inputs = new InputExecutor(runtime, history, graph, applier, runner, pipeline);
         inputs.boundaries.addListener(hashRangePositions - 1, hashRangePositions, this::hashAccounts);
@@ -282,6 +288,9 @@ public final class LedgerEngine {
                     / Math.max(1, runtime.getSelf().ledgers().size());
             graph.trimSpare(maxSpareBytes);
             inputs.trimSpare(maxSpareBytes);
+        }
+        if (oldRepeats != null) {
+            deadline = Math.min(deadline, oldRepeats.doWork(nowNanos));
         }
         return Math.min(deadline, captures.doWork(nowNanos));
     }

@@ -2,17 +2,19 @@ package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.wire.LegRecords;
 import java.util.List;
 
 /** Pages of the published order: each ledger's part on a replica, and their merge on a gateway. */
 final class LogPages {
+    static final int ANY_LEDGER = -1;
+
     private static final int MAX_PART_BYTES = 4 << 20;
     private static final int MAX_PAGE_BYTES = 8 << 20;
 
@@ -27,8 +29,8 @@ final class LogPages {
         boolean found = scanner.seekPosition(fromPosition);
         for (; found && record.position <= toPosition; found = scanner.next()) {
             in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-            OperationCodec.decodeParticipants(in, participants);
-            if (participants[0] != ledger) {
+            LegRecords.decodeParticipants(in, participants);
+            if (participants[0] != ledger && ledger != ANY_LEDGER) {
                 continue;
             }
             if (RecordDecoder.getDecidedOutcome(record) == Outcome.REPEAT) {
@@ -74,6 +76,25 @@ final class LogPages {
             }
             page.addRecord(cursor);
             advanceCursor(cursor, cursorsByPosition, fromPosition);
+        }
+        return new Reply.Records(endPosition, List.of(), page.buildPage());
+    }
+
+    /** Joins the ledgers' outcomes, from the first ledgerCount parts, with the id shards' operations from the others. */
+    static Reply joinPages(List<Reply> parts, int ledgerCount, long fromPosition, long endPosition) {
+        Reply outcomes = mergePages(parts.subList(0, ledgerCount), fromPosition, endPosition);
+        if (parts.size() == ledgerCount || !(outcomes instanceof Reply.Records outcomeRecords)) {
+            return outcomes;
+        }
+        Reply operations = mergePages(parts.subList(ledgerCount, parts.size()), fromPosition, endPosition);
+        if (!(operations instanceof Reply.Records operationRecords)) {
+            return operations;
+        }
+        var page = new RecordPage.Builder();
+        RecordPage.Cursor operation = operationRecords.page().openCursor();
+        for (RecordPage.Cursor outcome = outcomeRecords.page().openCursor();
+                outcome.readNext() && operation.readNext(); ) {
+            page.addRecord(outcome, operation);
         }
         return new Reply.Records(endPosition, List.of(), page.buildPage());
     }

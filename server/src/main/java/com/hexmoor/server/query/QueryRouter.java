@@ -5,6 +5,8 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.IdShards;
+import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica.
  */
 final class QueryRouter {
+    /** The id shards are addressed like ledgers with indexes from this one on. */
+    static final int FIRST_SHARD = LedgerLists.MAX_LEDGER_COUNT;
+
     private static final long HEDGE_DELAY_NANOS = 100_000_000;
     private static final long CHECK_INTERVAL_NANOS = 10_000_000;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
@@ -165,7 +170,10 @@ final class QueryRouter {
                 ? List.of()
                 : view.ledgers().get(ledger).liveNodes();
         int zone = runtime.getSelf().zone();
-        return runtime.getCluster().findReplicas(ledger).stream()
+        List<NodeConfig> replicas = ledger < FIRST_SHARD
+                ? runtime.getCluster().findReplicas(ledger)
+                : new IdShards(runtime.getCluster()).findReplicas(ledger - FIRST_SHARD);
+        return replicas.stream()
                 .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))
                         .thenComparing(node -> node.index() != preferredNodes.get(ledger))
                         .thenComparing(node -> node.role() == Role.STANDBY)
@@ -174,6 +182,6 @@ final class QueryRouter {
     }
 
     private String getCode(int ledger) {
-        return runtime.getCluster().ledgers().get(ledger);
+        return ledger < FIRST_SHARD ? runtime.getCluster().ledgers().get(ledger) : "shard-" + (ledger - FIRST_SHARD);
     }
 }

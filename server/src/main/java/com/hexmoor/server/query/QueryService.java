@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
@@ -157,14 +158,19 @@ public final class QueryService {
             onReply.accept(reply);
         };
         var query = new Query.Log(fromPosition + recordCount - 1, fromPosition);
+        var sources = new ArrayList<>(listLedgers());
+        int ledgerCount = sources.size();
+        for (int shard = 0; shard < new IdShards(runtime.getCluster()).getShardCount(); shard++) {
+            sources.add(QueryRouter.FIRST_SHARD + shard);
+        }
         sendToAll(
-                listLedgers(),
+                sources,
                 "",
                 query,
                 caller,
                 onFinished,
-                replies ->
-                        mergeQueue.compute(() -> LogPages.mergePages(replies, fromPosition, endPosition), onFinished));
+                replies -> mergeQueue.compute(
+                        () -> LogPages.joinPages(replies, ledgerCount, fromPosition, endPosition), onFinished));
     }
 
     /** Handles a QUERY_REPLY message after its type byte. */
@@ -182,6 +188,12 @@ public final class QueryService {
     }
 
     private void send(int ledger, String nodeId, Query query, QueryCaller caller, Consumer<Reply> onReply) {
+        if ((query instanceof Query.Lookup || query instanceof Query.Statement)
+                && new IdShards(runtime.getCluster()).isEnabled()) {
+            onReply.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST, "a cluster with id shards has no lookups or statements"));
+            return;
+        }
         sendToAll(List.of(ledger), nodeId, query, caller, onReply, replies -> onReply.accept(replies.getFirst()));
     }
 

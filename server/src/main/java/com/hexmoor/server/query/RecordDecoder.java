@@ -2,10 +2,10 @@ package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.LegRecords;
 
 /** Decodes history records at or below the decided position. */
 final class RecordDecoder {
@@ -26,7 +26,7 @@ final class RecordDecoder {
             return false;
         }
         in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
-        OperationCodec.decode(in, operation);
+        LegRecords.decode(in, operation);
         return true;
     }
 }

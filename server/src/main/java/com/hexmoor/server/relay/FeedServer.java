@@ -1,11 +1,13 @@
 package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.LegBatch;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -34,6 +36,7 @@ final class FeedServer {
     private final Feeds feeds;
     private final Set<ReplicaPeer> holding = new LinkedHashSet<>();
     private final List<SlicedBatch> spareBatches = new ArrayList<>();
+    private final boolean hasShards;
     private final int minBackgroundBatchBytes;
     private LogCursor receivedCursor;
     private long unslicedBytes;
@@ -44,7 +47,8 @@ final class FeedServer {
         receivedCursor = start;
         RelayLimits limits = context.limits();
         window = new BatchWindow(start, limits.windowBytes());
-        minBackgroundBatchBytes = Math.min(MIN_BACKGROUND_BATCH_BYTES, limits.windowBytes() / 64);
+        hasShards = new IdShards(context.runtime().getCluster()).isEnabled();
+        minBackgroundBatchBytes = Math.min(MIN_BACKGROUND_BATCH_BYTES / (hasShards ? 3 : 1), limits.windowBytes() / 64);
         feeds = new Feeds(limits.queuedBytes() / 16);
         role = createRole(context, feeds, start.position());
         exchange = role.getExchange();
@@ -92,7 +96,11 @@ final class FeedServer {
                 : spareBatches.removeLast();
         Runnable split = () -> {
             window.copyBytes(ringOffset, bytes, offset, byteCount);
-            sliced.split(batch);
+            if (hasShards) {
+                sliced.mergeLegs(new LegBatch(batch));
+            } else {
+                sliced.split(batch);
+            }
         };
         Runnable finish = () -> {
             unslicedBytes -= byteCount;

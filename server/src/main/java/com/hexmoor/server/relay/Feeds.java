@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.LegBatch;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.Slice;
@@ -159,6 +160,29 @@ final class Feeds {
             return 0;
         }
         Slice slice = Objects.requireNonNull(replica.slice);
+        if (batch.chunks().getLast().operationCount() == 0) {
+            backfillLegs(replica, slice, batch, table);
+        } else {
+            backfillRecords(replica, slice, batch, table);
+        }
+        replica.backfillCursor = batch.end();
+        return (int) (batch.end().position() - cursor.position());
+    }
+
+    private static void backfillLegs(ReplicaPeer replica, Slice slice, Batch batch, OperationTable table) {
+        var legs = new LegBatch(batch);
+        for (int subject = legs.openNextSection(); subject <= replica.ledger; subject = legs.openNextSection()) {
+            while (subject == replica.ledger && legs.readNextItem()) {
+                slice.addRecord(legs.position, batch.timeMillis(), legs.bytes, legs.offset, legs.length);
+                int outcome = table.findOutcome(legs.position);
+                if (Outcome.isFirstUse(outcome)) {
+                    replica.results.addOutcome(legs.position, outcome, 0, 0);
+                }
+            }
+        }
+    }
+
+    private void backfillRecords(ReplicaPeer replica, Slice slice, Batch batch, OperationTable table) {
         Slice.visitRecords(batch, participants, (position, bytes, offset, length, participantCount) -> {
             for (int index = 0; index < participantCount; index++) {
                 if (participants[index] == replica.ledger) {
@@ -170,7 +194,5 @@ final class Feeds {
                 }
             }
         });
-        replica.backfillCursor = batch.end();
-        return (int) (batch.end().position() - cursor.position());
     }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, and otherwise another. */
-final class LogSubscription {
+public final class LogSubscription {
     /** The position that asks for the newest batch. */
     static final long NEWEST = -1;
 
@@ -42,7 +42,7 @@ final class LogSubscription {
     private long nextProbeNanos;
     private long nextLeaveNanos;
 
-    LogSubscription(NodeRuntime runtime) {
+    public LogSubscription(NodeRuntime runtime) {
         this.runtime = runtime;
         int zone = runtime.getSelf().zone();
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
@@ -54,7 +54,7 @@ final class LogSubscription {
                 () -> Math.floorMod(zone + sequencerIndex, 3));
     }
 
-    boolean isLive(long nowNanos) {
+    public boolean isLive(long nowNanos) {
         return nowNanos < liveUntilNanos;
     }
 
@@ -71,7 +71,7 @@ final class LogSubscription {
     }
 
     /** Records a message on from, and returns whether its batches are to be used. */
-    boolean onHeard(Link from, long committedPosition, long nowNanos) {
+    public boolean onHeard(Link from, long committedPosition, long nowNanos) {
         if (from.equals(probe) && committedPosition < probePosition) {
             closeProbe();
         } else if (from.equals(probe)) {
@@ -104,7 +104,7 @@ final class LogSubscription {
         liveUntilNanos = 0;
     }
 
-    long doWork(long afterPosition, long nowNanos) {
+    public long doWork(long afterPosition, long nowNanos) {
         if (link != null && (!link.isOpen() || nowNanos >= timeoutNanos)) {
             closeLink();
         }

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
@@ -15,6 +16,8 @@ import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A relay. This class follows the log, routes messages to the relay's parts, and runs their timers. */
 public final class RelayNode implements Node {
@@ -25,6 +28,9 @@ public final class RelayNode implements Node {
     private final NodeRuntime runtime;
     private final RelayContext context;
     private final LogSubscription log;
+    /** Replaces log if the cluster has id shards. */
+    private final @Nullable ShardSubscription shards;
+
     private final MessageAssembler assembler;
     private final Gateways gateways;
     private FeedServer server;
@@ -39,10 +45,15 @@ public final class RelayNode implements Node {
         this.runtime = runtime;
         assembler = new MessageAssembler(runtime, new ChunkCache(runtime), this::routeMessage);
         log = new LogSubscription(runtime);
-        context = RelayContext.createFrom(runtime, ledgers -> {
-            assembler.requireLedgers(ledgers);
-            log.requireLedgers(ledgers);
-        });
+        shards = new IdShards(runtime.getCluster()).isEnabled() ? new ShardSubscription(runtime) : null;
+        context = RelayContext.createFrom(
+                runtime,
+                shards != null
+                        ? shards::requireLedgers
+                        : ledgers -> {
+                            assembler.requireLedgers(ledgers);
+                            log.requireLedgers(ledgers);
+                        });
         gateways = context.gateways();
         server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
@@ -87,6 +98,8 @@ public final class RelayNode implements Node {
                     onBatches(committedPosition, message, nowNanos);
                 }
             }
+            case MessageType.LEG_BATCHES ->
+                onBatches(0, Objects.requireNonNull(shards).addMessage(link, message, nowNanos), nowNanos);
             case MessageType.BATCHES_UNAVAILABLE -> {
                 if (log.onUnavailable(link)) {
                     skipToNewest("the sequencer cannot continue from the relay's position");
@@ -122,7 +135,9 @@ public final class RelayNode implements Node {
             log.leaveSlowSequencer(nowNanos);
         }
         long deadline = assembler.doWork(nowNanos);
-        if (!server.isSlicerBacklogged()) {
+        if (shards != null) {
+            deadline = Math.min(deadline, shards.doWork(nowNanos));
+        } else if (!server.isSlicerBacklogged()) {
             deadline = Math.min(deadline, log.doWork(following ? receivedPosition : LogSubscription.NEWEST, nowNanos));
         }
         context.ticks().updateLoad(nowNanos);
@@ -155,7 +170,7 @@ public final class RelayNode implements Node {
     }
 
     private boolean followsLog(long nowNanos) {
-        return following && log.isLive(nowNanos);
+        return following && (shards == null ? log.isLive(nowNanos) : shards.isLive(nowNanos));
     }
 
     private void onBatches(long committedPosition, ByteReader message, long nowNanos) {

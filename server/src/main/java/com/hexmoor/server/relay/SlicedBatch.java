@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LegBatch;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,18 @@ final class SlicedBatch {
         Slice.visitRecords(batch, participants, this::addRecord);
     }
 
+    void mergeLegs(LegBatch legs) {
+        for (int subject = legs.openNextSection(); subject != LegBatch.NO_SECTION; subject = legs.openNextSection()) {
+            if (subject == LegBatch.SHAPES) {
+                addShapes(legs);
+            } else if (servedLedgers.get(subject)) {
+                for (Run run = getRun(subject); legs.readNextItem(); ) {
+                    addItem(run, subject, legs.position, legs.bytes, legs.offset, legs.length);
+                }
+            }
+        }
+    }
+
     void clear() {
         ledgers.forEachInt(ledger -> getRun(ledger).items.clear());
         ledgers.clear();
@@ -68,6 +81,29 @@ final class SlicedBatch {
         return Objects.requireNonNull(runs[ledger]);
     }
 
+    private void addShapes(LegBatch legs) {
+        while (legs.readNextItem()) {
+            reader.wrap(legs.bytes, legs.offset, legs.length).readShortVarint();
+            LegBatch.decodeShape(reader, decoded);
+            var operation = new PendingOperation(legs.position, decoded.participants, decoded.participantCount);
+            if (isRoot) {
+                operation.setChecks(decoded);
+            }
+            multiLedgerOperations.add(operation);
+        }
+    }
+
+    private void addItem(Run run, int ledger, long position, byte[] bytes, int offset, int length) {
+        if (run.items.isEmpty()) {
+            ledgers.addInt(ledger);
+            run.firstPosition = position;
+        } else {
+            run.items.writeVarint(position - run.lastPosition);
+        }
+        run.items.writeBytes(bytes, offset, length);
+        run.lastPosition = position;
+    }
+
     private void addRecord(long position, byte[] bytes, int offset, int length, int participantCount) {
         boolean isServed = false;
         for (int index = 0; index < participantCount; index++) {
@@ -75,14 +111,7 @@ final class SlicedBatch {
             Run run = ledger < runs.length ? runs[ledger] : null;
             if (run != null) {
                 isServed = true;
-                if (run.items.isEmpty()) {
-                    ledgers.addInt(ledger);
-                    run.firstPosition = position;
-                } else {
-                    run.items.writeVarint(position - run.lastPosition);
-                }
-                run.items.writeBytes(bytes, offset, length);
-                run.lastPosition = position;
+                addItem(run, ledger, position, bytes, offset, length);
             }
         }
         if (participantCount > 1 && (isRoot || isServed)) {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.IdShards;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
 import com.hexmoor.server.raft.Segment;
@@ -31,6 +32,8 @@ final class SliceService {
         LogCursor end;
         int stepCount;
         int maxBytes;
+        /** With id shards a ledger cannot check ids, so it gets only the batches that create ledgers. */
+        boolean stopsAtClientOperations;
 
         Scan(Link link, int ledger, LogCursor start) {
             this.link = link;
@@ -50,6 +53,10 @@ final class SliceService {
                     if (!decoded.batch().start().equals(end)) {
                         return false;
                     }
+                    if (stopsAtClientOperations
+                            && decoded.batch().chunks().stream().anyMatch(chunk -> chunk.session() != 0)) {
+                        break;
+                    }
                     if (decoded.ledgers().get(ledger)) {
                         slice.addBatch(decoded.batch(), ledger);
                     }
@@ -65,6 +72,7 @@ final class SliceService {
     private final SequencerState committedState;
     private final BackgroundQueue readQueue;
     private final int maxSliceBytes;
+    private final boolean hasShards;
 
     /** A replica's repeated request replaces its waiting one. */
     private final LinkedHashMap<Requester, Scan> waitingScans = new LinkedHashMap<>();
@@ -76,6 +84,7 @@ final class SliceService {
         this.log = log;
         this.committedState = committedState;
         readQueue = runtime.createBackgroundQueue("slice-read");
+        hasShards = new IdShards(runtime.getCluster()).isEnabled();
         maxSliceBytes = runtime.getCluster().settings().getInt("slice_max_bytes", 1 << 20);
     }
 
@@ -83,6 +92,7 @@ final class SliceService {
     void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes) {
         var scan = new Scan(link, ledger, cursor);
         scan.maxBytes = Math.clamp(maxBytes, 1, maxSliceBytes);
+        scan.stopsAtClientOperations = hasShards;
         waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
 

@@ -120,5 +120,11 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int CLOSE_SNAPSHOT = 96;
 
+    /** Relay to id shard: the selection of records. */
+    public static final int SUBSCRIBE_LEGS = 100;
+
+    /** Id shard to relay: its part of one or more {@link LegBatch}es. */
+    public static final int LEG_BATCHES = 101;
+
     private MessageType() {}
 }

@@ -86,6 +86,7 @@ public final class SequencerBenchmark {
                 case SEQUENCER -> startSequencer(node);
                 case RELAY -> startInProcess(node, this::createRelay);
                 case GATEWAY -> startInProcess(node, runtime -> new LoadGenerator(runtime).createNode());
+                case SHARD -> throw new IllegalArgumentException("this cluster has no id shards");
                 case LEDGER, STANDBY -> startInProcess(node, this::createReplica);
             }
         }

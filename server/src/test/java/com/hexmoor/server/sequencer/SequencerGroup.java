@@ -59,6 +59,7 @@ final class SequencerGroup {
                 case SEQUENCER -> machine.start(SequencerNode::new);
                 case RELAY -> machine.start(runtime -> publishedLog.createRelay(runtime, node.zone()));
                 case GATEWAY -> machine.start(TestGateway::new);
+                case SHARD -> throw new IllegalArgumentException("this cluster has no id shards");
                 case LEDGER, STANDBY -> machine.start(this::createLedgerNode);
             }
         }

@@ -132,6 +132,7 @@ public final class RelayRecorder implements ResultStream.Handler {
                 });
             case GATEWAY -> createGateway(runtime);
             case RELAY -> measureNode(runtime, new RelayNode(runtime));
+            case SHARD -> throw new IllegalArgumentException("this cluster has no id shards");
             case LEDGER, STANDBY -> measureNode(runtime, new LedgerNode(runtime));
         };
     }

@@ -37,6 +37,7 @@ class ArchitectureTest {
                     "raft",
                     "sequencer",
                     "relay",
+                    "shard",
                     "engine",
                     "replica",
                     "graph",

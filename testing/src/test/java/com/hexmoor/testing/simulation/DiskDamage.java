@@ -107,7 +107,7 @@ final class DiskDamage {
 
     private boolean isDamageable(NodeConfig node) {
         return switch (node.role()) {
-            case RELAY, GATEWAY -> false;
+            case RELAY, GATEWAY, SHARD -> false;
             case STANDBY -> true;
             case SEQUENCER, LEDGER ->
                 damagedZones.getOrDefault(node.role(), node.zone()) == node.zone() || hasRecovered(node.role());

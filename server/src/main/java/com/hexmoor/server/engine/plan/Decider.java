@@ -2,7 +2,6 @@ package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.state.PlanChecks;
 import com.hexmoor.server.graph.Decision;
@@ -12,7 +11,9 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.LegRecords;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the evaluated operations that take no fast route into outcomes, at once or through the graph. */
 public final class Decider {
@@ -22,11 +23,13 @@ public final class Decider {
     private final OutcomeRecorder recorder;
 
     private final History history;
+    private final @Nullable OldRepeats oldRepeats;
     private final HistoryRecord record = new HistoryRecord();
 
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
-    public Decider(DependencyGraph graph, OutcomeRecorder recorder, History history) {
+    public Decider(DependencyGraph graph, OutcomeRecorder recorder, History history, @Nullable OldRepeats oldRepeats) {
+        this.oldRepeats = oldRepeats;
         this.graph = graph;
         this.recorder = recorder;
         this.history = history;
@@ -80,7 +83,7 @@ public final class Decider {
         if (plan.isMultiLedger(operation)) {
             ByteReader reader = plan.wrapPayload(operation, new ByteReader());
             reader.readVarint();
-            decision.setParticipants(participants, OperationCodec.decodeParticipants(reader, participants));
+            decision.setParticipants(participants, LegRecords.decodeParticipants(reader, participants));
         } else if (!passed) {
             graph.addOwnRead(decision, Rank.SHAPE, plan.getShape(operation));
         }
@@ -126,6 +129,10 @@ public final class Decider {
             throw new CorruptDataException("position=%d has outcome=%d in a history, but reuses an id here"
                     .formatted(position, plan.getKnownOutcome(operation)));
         }
+        if (oldRepeats != null) {
+            decideReuse(plan, operation, oldRepeats);
+            return;
+        }
         if (plan.originalPositions[operation] == 0) {
             PlanInput.KnownOriginal original = Objects.requireNonNull(plan.input.knownOriginals.get(position));
             recorder.recordRepeat(position, original.position(), original.timeMillis(), Outcome.UNDECIDED);
@@ -137,6 +144,23 @@ public final class Decider {
         } else {
             history.setOriginalAt(position, record.position, record.timeMillis);
             finishOperation(plan, operation, Outcome.getConflict(plan.isOpen(operation)));
+        }
+    }
+
+    private void decideReuse(Plan plan, int operation, OldRepeats unreadRepeats) {
+        ByteReader reader = plan.wrapPayload(operation, new ByteReader());
+        reader.readVarint();
+        var reuse = LegRecords.Reuse.decode(reader);
+        long position = plan.getPosition(operation);
+        if (reuse.outcome() != Outcome.REPEAT) {
+            history.setOriginalAt(position, reuse.originalPosition(), reuse.originalTimeMillis());
+            finishOperation(plan, operation, reuse.outcome());
+        } else if (history.isInMemory(reuse.originalPosition())) {
+            history.read(reuse.originalPosition(), record);
+            recorder.recordRepeat(position, record.position, record.timeMillis, record.outcome);
+        } else {
+            recorder.storeRepeat(position, reuse.originalPosition(), reuse.originalTimeMillis());
+            unreadRepeats.addRepeat(position, reuse);
         }
     }
 

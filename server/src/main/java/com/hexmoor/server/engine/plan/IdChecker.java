@@ -27,6 +27,9 @@ final class IdChecker extends Padded {
 
     /** Claims plan's ids, and marks the operations that are repeats or pending. Plans must come in order. */
     void claimIds(Plan plan) {
+        if (plan.hasLegRecords) {
+            return;
+        }
         if (plan.operationCount > prefetchHashes.length) {
             prefetchHashes = new long[plan.idHashes.length];
         }

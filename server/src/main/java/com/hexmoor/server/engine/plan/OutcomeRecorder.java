@@ -85,9 +85,17 @@ public final class OutcomeRecorder implements DependencyGraph.Listener {
      * nothing waits for that here; the relay or the gateway does.
      */
     void recordRepeat(long position, long originalPosition, long originalTimeMillis, int originalOutcome) {
+        storeRepeat(position, originalPosition, originalTimeMillis);
+        publishRepeat(position, originalPosition, originalTimeMillis, originalOutcome);
+    }
+
+    void storeRepeat(long position, long originalPosition, long originalTimeMillis) {
         history.setOriginalAt(position, originalPosition, originalTimeMillis);
         history.setOutcomeAt(position, Outcome.REPEAT);
         countOutcomes(position, OutcomeHash.hashOutcome(position, Outcome.REPEAT), 1);
+    }
+
+    void publishRepeat(long position, long originalPosition, long originalTimeMillis, int originalOutcome) {
         if (originalOutcome == Outcome.UNDECIDED) {
             results.addRepeat(position, originalPosition, originalTimeMillis);
         } else {

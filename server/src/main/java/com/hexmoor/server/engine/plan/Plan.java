@@ -12,6 +12,7 @@ import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.wire.LegRecords;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -34,6 +35,7 @@ public final class Plan extends Padded {
     private static final int ID_RANK_SHIFT = 20;
     private static final int EXPIRED_FLAG = 1 << 28;
     private static final int OPEN_FLAG = 1 << 29;
+    private static final int PAIR_SHAPE = computePairShape();
 
     PlanInput input = new PlanInput();
 
@@ -68,6 +70,9 @@ public final class Plan extends Padded {
     long[] packedParticipants = {};
 
     final int ledger;
+    /** Whether id shards have already claimed the ids. */
+    final boolean hasLegRecords;
+
     private final String ledgerCode;
     private final IdKeys idKeys;
     private final Operation decoded = new Operation();
@@ -76,11 +81,18 @@ public final class Plan extends Padded {
     /** An operation's checks are those from its element of this array to the next. */
     private int[] checkStarts = {0};
 
-    public Plan(int ledger, String ledgerCode, IdKeys idKeys) {
+    public Plan(int ledger, String ledgerCode, IdKeys idKeys, boolean hasLegRecords) {
+        this.hasLegRecords = hasLegRecords;
 
         this.ledger = ledger;
         this.ledgerCode = ledgerCode;
         this.idKeys = idKeys;
+    }
+
+    private static int computePairShape() {
+        Operation pair = new Operation().addLeg(0, 0, 0).addLeg(0, 0, 0);
+        pair.collectParticipants();
+        return OperationCodec.getShape(pair);
     }
 
     long getPosition(int operation) {
@@ -200,19 +212,30 @@ public final class Plan extends Padded {
         int checkCount = 0;
         for (int operation = 0; operation < operationCount; operation++) {
             long principal = wrapPayload(operation, reader).readShortVarint();
-            OperationCodec.decode(reader, decoded);
+            if (!hasLegRecords) {
+                OperationCodec.decode(reader, decoded);
+            } else if (LegRecords.peekTag(reader) == LegRecords.TAG_PAIR
+                    && checkCount + 2 < checks.accounts.length
+                    && !input.inHistory
+                    && getKnownOutcome(operation) == Outcome.UNDECIDED) {
+                checkCount = planPair(operation, checkCount, reader);
+                continue;
+            } else {
+                LegRecords.decode(reader, decoded);
+            }
             if (checkCount + decoded.legCount + decoded.conditionCount >= checks.accounts.length) {
                 return false;
             }
-            long idSpace = IdKeys.getSpace(principal, decoded);
-            long idLow = IdKeys.getLow(decoded);
-            long idHash = idKeys.hashKey(idSpace, decoded.idHigh, idLow);
+            if (!hasLegRecords) {
+                long idSpace = IdKeys.getSpace(principal, decoded);
+                long idLow = IdKeys.getLow(decoded);
+                long idHash = idKeys.hashKey(idSpace, decoded.idHigh, idLow);
 
-            idHashes[operation] = idHash;
-            idFields[ID_FIELD_COUNT * operation] = idSpace;
-            idFields[ID_FIELD_COUNT * operation + 1] = decoded.idHigh;
-            idFields[ID_FIELD_COUNT * operation + 2] = idLow;
-
+                idHashes[operation] = idHash;
+                idFields[ID_FIELD_COUNT * operation] = idSpace;
+                idFields[ID_FIELD_COUNT * operation + 1] = decoded.idHigh;
+                idFields[ID_FIELD_COUNT * operation + 2] = idLow;
+            }
             describeOperation(operation);
             checkCount = switch (decoded.type) {
                 case TRANSFER -> planTransfer(checkCount);
@@ -223,6 +246,28 @@ public final class Plan extends Padded {
             checkStarts[operation + 1] = checkCount;
         }
         return true;
+    }
+
+    /** Adds the two checks of a leg record's pair, and returns the index after them. */
+    private int planPair(int operation, int checkIndex, ByteReader reader) {
+        reader.readByte();
+        reader.readShortVarint();
+        long firstAccount = reader.readVarint();
+        long secondAccount = reader.readVarint();
+        boolean isNetted = firstAccount == secondAccount;
+        long amount = isNetted ? 0 : reader.readSignedVarint();
+        checks.setCheck(checkIndex, PlanChecks.LEG, Rank.FIRST_LEG, firstAccount, amount);
+        checks.setCheck(
+                checkIndex + 1,
+                isNetted ? PlanChecks.NETTED_LEG : PlanChecks.LEG,
+                Rank.FIRST_LEG + 1,
+                secondAccount,
+                -amount);
+        descriptors[operation] = PAIR_SHAPE;
+        routes[operation] = DIRECT;
+        isRepeat[operation] = false;
+        checkStarts[operation + 1] = checkIndex + 2;
+        return checkIndex + 2;
     }
 
     private void describeOperation(int operation) {
@@ -244,8 +289,9 @@ public final class Plan extends Padded {
             route = GENERAL;
         }
         descriptors[operation] = descriptor;
-        routes[operation] = route;
-        isRepeat[operation] = false;
+        // Only the leg record of a reused id is a transfer without legs.
+        isRepeat[operation] = decoded.legCount == 0 && decoded.type == Operation.TRANSFER;
+        routes[operation] = isRepeat[operation] ? GENERAL : route;
         isPending[operation] = false;
     }
 
