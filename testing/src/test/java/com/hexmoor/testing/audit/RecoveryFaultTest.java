@@ -1,4 +1,5 @@
 package com.hexmoor.testing.audit;
+import com.hexmoor.cli.cluster.LocalCluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,8 +30,11 @@ class RecoveryFaultTest {
         void damageDirectory(Path dataDirectory) throws IOException;
     }
 
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
     @BeforeEach
-    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    void startCluster() {
         cluster = new FaultCluster(directory, new Topology(List.of("USD", "EUR", "GBP"), 1, 2, 1), Map.of());
         cluster.startAllNodes();
     }
@@ -180,6 +184,8 @@ class RecoveryFaultTest {
             for (String id : nodes) {
                 restoreBackup(cluster.getDataDirectory(id));
             }
+            // An archive that is ahead of the log would stop the cluster.
+            FileDamage.deleteTree(directory.resolve("archive/" + LocalCluster.open(directory).getConfig().clusterId()));
             cluster.startAllNodes();
             assertThat(audit.finish().listViolatedPromises()).contains(Promise.ACKNOWLEDGED);
         }
