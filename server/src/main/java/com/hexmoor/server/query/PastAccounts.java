@@ -41,8 +41,7 @@ final class PastAccounts {
     }
 
     /** Returns null if the cluster has no archive. */
-    static @Nullable PastAccounts create(NodeRuntime runtime, int ledger) {
-        Archive archive = runtime.getArchive();
+    static @Nullable PastAccounts create(NodeRuntime runtime, int ledger, @Nullable Archive archive) {
         return archive == null ? null : new PastAccounts(runtime, ledger, archive);
     }
 

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -46,11 +47,11 @@ public final class ReplicaQueries {
     private long nextCheckNanos;
     private long nextProgressNanos;
 
-    public ReplicaQueries(NodeRuntime runtime, ReplicaView view, QueryQueues queues) {
+    public ReplicaQueries(NodeRuntime runtime, ReplicaView view, @Nullable Archive archive, QueryQueues queues) {
         this.runtime = runtime;
         this.view = view;
         this.queues = queues;
-        pastAccounts = PastAccounts.create(runtime, view.getLedger());
+        pastAccounts = PastAccounts.create(runtime, view.getLedger(), archive);
         snapshots = new SnapshotQueries(view, queues);
     }
 

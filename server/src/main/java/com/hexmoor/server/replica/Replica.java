@@ -155,7 +155,7 @@ final class Replica implements ReplicaView {
         restore = archive == null || restoredPosition == 0
                 ? null
                 : new RestoreLoader(runtime, archive, ledger, restoredPosition, engine, inbox, catchUp);
-        queries = new ReplicaQueries(runtime, this, services.queryQueues());
+        queries = new ReplicaQueries(runtime, this, archive, services.queryQueues());
     }
 
     /** Returns whether the replica is still replaying its own history, and so takes no other input. */

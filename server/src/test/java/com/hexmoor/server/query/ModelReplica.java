@@ -33,7 +33,7 @@ final class ModelReplica implements ReplicaView {
         this.log = log;
         this.ledger = ledger;
         history = new History(runtime, "history-" + ledger, 0);
-        queries = new ReplicaQueries(runtime, this, queues);
+        queries = new ReplicaQueries(runtime, this, runtime.getArchive(), queues);
     }
 
     void advance(long newExecutedPosition, long newDecidedPosition) {

@@ -1,8 +1,8 @@
 package com.hexmoor.testing.audit;
-import com.hexmoor.cli.cluster.LocalCluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.cli.cluster.LocalCluster;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.Result;
@@ -185,7 +185,8 @@ class RecoveryFaultTest {
                 restoreBackup(cluster.getDataDirectory(id));
             }
             // An archive that is ahead of the log would stop the cluster.
-            FileDamage.deleteTree(directory.resolve("archive/" + LocalCluster.open(directory).getConfig().clusterId()));
+            FileDamage.deleteTree(directory.resolve(
+                    "archive/" + LocalCluster.open(directory).getConfig().clusterId()));
             cluster.startAllNodes();
             assertThat(audit.finish().listViolatedPromises()).contains(Promise.ACKNOWLEDGED);
         }

@@ -2,15 +2,18 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.backup.FencedArchive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +61,7 @@ class ArchiveOwnershipTest {
     }
 
     @Test
-    void archiveOfAnotherLogGetsNoUploads() {
+    void archiveOfAnotherLogIsNeitherWrittenNorRead() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
         ByteReader state = Objects.requireNonNull(ChecksummedObjects.read(archive, ArchivedState.KEY));
         ByteWriter foreignState = new ByteWriter().writeLong(~state.readLong());
@@ -75,6 +78,10 @@ class ArchiveOwnershipTest {
 
         assertThat(archive.getObjects()).isEqualTo(expectedObjects);
         assertThat(listProblems()).anyMatch(problem -> problem.contains("another history"));
+        var fenced = new FencedArchive(archive);
+        fenced.setLogId(~ArchivedState.read(archive).logId());
+        assertThatThrownBy(() -> new CommonCheckpoints(fenced, "USD").findAtOrBefore(16))
+                .hasMessageContaining("logId");
     }
 
     private List<String> listProblems() {

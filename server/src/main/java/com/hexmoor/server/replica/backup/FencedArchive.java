@@ -7,8 +7,8 @@ import com.hexmoor.server.sequencer.ArchivedState;
 import java.util.List;
 
 /**
- * A ledger node's view of the archive, which refuses writes if the archive is the backup of another log with this
- * cluster's id. A mix of two histories would restore neither.
+ * A ledger node's view of the archive, which refuses every call if the archive is the backup of another log with this
+ * cluster's id. A mix of two histories would restore neither, and answer queries with the wrong balances.
  */
 public final class FencedArchive implements Archive {
     private final Archive archive;
@@ -50,26 +50,31 @@ public final class FencedArchive implements Archive {
 
     @Override
     public void read(String key, long objectOffset, byte[] target, int offset, int length) {
+        checkOwner(key);
         archive.read(key, objectOffset, target, offset, length);
     }
 
     @Override
     public void readPieces(String key, PieceConsumer consumer) {
+        checkOwner(key);
         archive.readPieces(key, consumer);
     }
 
     @Override
     public byte[] readAll(String key) {
+        checkOwner(key);
         return archive.readAll(key);
     }
 
     @Override
     public long getSize(String key) {
+        checkOwner(key);
         return archive.getSize(key);
     }
 
     @Override
     public List<String> list(String directory, String startAfter, int limit) {
+        checkOwner(directory);
         return archive.list(directory, startAfter, limit);
     }
 
