@@ -74,7 +74,7 @@ public final class GatewayNode implements Node {
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
         queryService = new QueryService(runtime, relayViews::getMergedHealth);
-        var queries = new ScopedQueries(runtime, queryService, sequencer, positions);
+        var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(
                 runtime, settings, timers, output, admission, positions, balanceReads, queries, tokens);

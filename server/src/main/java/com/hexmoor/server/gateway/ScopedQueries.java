@@ -15,6 +15,7 @@ import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that replicas answer, and keeps out of their answers what the token's scope does not cover. */
 final class ScopedQueries {
@@ -22,13 +23,22 @@ final class ScopedQueries {
     private static final Reply.Failure TRANSFER_NOT_FOUND =
             new Reply.Failure(ErrorCode.NOT_FOUND, "the ledger has no transfer with that id and principal");
 
+    private static final long CUTOFF_RETRY_NANOS = 20_000_000;
+
+    private final Timers timers;
     private final QueryService service;
     private final SequencerClient sequencer;
     private final ReadPositions positions;
     private final NodeRuntime runtime;
     private final Operation operation = new Operation();
 
-    ScopedQueries(NodeRuntime runtime, QueryService service, SequencerClient sequencer, ReadPositions positions) {
+    ScopedQueries(
+            NodeRuntime runtime,
+            QueryService service,
+            SequencerClient sequencer,
+            ReadPositions positions,
+            Timers timers) {
+        this.timers = timers;
         this.service = service;
         this.sequencer = sequencer;
         this.positions = positions;
@@ -80,11 +90,27 @@ final class ScopedQueries {
                 position -> service.readTotals(position, request, call.createCaller(), call::sendReply));
     }
 
+    /** The log must first pass the time, or a later batch could change the answer. */
     void findPosition(PendingCall call, Request.FindPosition request) {
+        // A command waits for a leader without limit, so the call first confirms that there is one.
         positions.resolvePosition(
                 call,
                 Request.LATEST,
-                endPosition -> service.findPosition(endPosition, request, call.createCaller(), call::sendReply));
+                _ -> sequencer.advanceTimePast(
+                        request.timeMillis(), refusal -> onTimeAdvanced(call, request, refusal)));
+    }
+
+    private void onTimeAdvanced(PendingCall call, Request.FindPosition request, Reply.@Nullable Failure refusal) {
+        if (refusal == null) {
+            positions.resolvePosition(
+                    call,
+                    Request.LATEST,
+                    endPosition -> service.findPosition(endPosition, request, call.createCaller(), call::sendReply));
+        } else if (refusal.code().isRetryable()) {
+            timers.scheduleAt(runtime.getNanoTime() + CUTOFF_RETRY_NANOS, () -> findPosition(call, request));
+        } else {
+            call.sendReply(refusal);
+        }
     }
 
     /** Asks the leader for the end of the log only if the page could reach it. */

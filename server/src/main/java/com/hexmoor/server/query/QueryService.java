@@ -12,7 +12,6 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -120,12 +119,6 @@ public final class QueryService {
     /** Answers with the last position through endPosition whose time is at most the request's. */
     public void findPosition(
             long endPosition, Request.FindPosition request, QueryCaller caller, Consumer<Reply> onReply) {
-        long nowMillis = runtime.getEpochMillis();
-        if (request.timeMillis() > nowMillis) {
-            String text = "the time is in the future; the gateway's clock shows " + Instant.ofEpochMilli(nowMillis);
-            onReply.accept(new Reply.Failure(ErrorCode.INVALID_REQUEST, text));
-            return;
-        }
         var query = new Query.PositionAt(endPosition, request.timeMillis());
         sendToAll(
                 listLedgers(),

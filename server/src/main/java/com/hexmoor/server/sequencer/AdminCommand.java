@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * log. A gateway's own checks see an older state, and do not see other gateways' commands.
  *
  * @param knownRevocationCount that of the gateway's token table when it created this command
- * @param entryType TOKEN_ENTRY or LAYOUT_ENTRY of {@link SequencerState}, whose entry would hold payload
+ * @param entryType TOKEN_ENTRY or LAYOUT_ENTRY of {@link SequencerState}, whose entry would hold payload; or TIME_ENTRY, with
+ *     the time that the log must pass
  */
 record AdminCommand(long callerTokenId, long knownRevocationCount, int entryType, byte[] payload) {
     void encode(ByteWriter out) {

@@ -1,8 +1,10 @@
 package com.hexmoor.server.sequencer;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
@@ -20,6 +22,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +37,7 @@ final class Proposer {
     /** Bounds a segment's in-memory index when batches are tiny. */
     private static final int MAX_ENTRIES_PER_SEGMENT = 1 << 16;
 
+    private static final long MAX_CUTOFF_WAIT_MILLIS = 1000;
     private static final long[] NO_TOKENS = {};
 
     private final NodeRuntime runtime;
@@ -51,6 +55,7 @@ final class Proposer {
     private final Map<Long, Long> lastPendingNumbers = new HashMap<>();
     private long pendingBytes;
     private long lastBatchNanos;
+    private long timeEntryPosition = -1;
 
     /** Appends the entries that open the term. */
     Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
@@ -128,6 +133,9 @@ final class Proposer {
 
     /** Appends command unless it is obsolete, or returns its refusal. */
     Reply.@Nullable Failure executeCommand(AdminCommand command) {
+        if (command.entryType() == SequencerState.TIME_ENTRY) {
+            return advanceTimePast(new ByteReader(command.payload()).readSignedVarint());
+        }
         if (command.isObsolete(state.getTokens(), getLayout())) {
             return null;
         }
@@ -170,6 +178,31 @@ final class Proposer {
         Layout logged = state.getLayout();
         Layout adopted = runtime.getCluster().layout();
         return logged != null && logged.version() >= adopted.version() ? logged : adopted;
+    }
+
+    /** Refuses with OVERLOADED if a later attempt will succeed. */
+    private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
+        long clockMillis = raft.getEpochMillis();
+        if (state.getTimeMillis() > cutoffMillis) {
+            return null;
+        }
+        if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
+            String message =
+                    "the time is in the future; the sequencers' clock shows " + Instant.ofEpochMilli(clockMillis);
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        }
+        // Only a batch ends a segment, so readers must not fill that of an idle log.
+        boolean isTooSoon = timeEntryPosition == state.getPosition()
+                && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
+        if (clockMillis <= cutoffMillis || isTooSoon) {
+            return new Reply.Failure(ErrorCode.OVERLOADED, "the log has not passed the time yet");
+        }
+        timeEntryPosition = state.getPosition();
+        appendEntry(
+                SequencerState.TIME_ENTRY,
+                timeEntryPosition,
+                LogEntry.createBuffer(10).writeSignedVarint(clockMillis));
+        return null;
     }
 
     private void appendCommand(int entryType, byte[] payload) {

@@ -170,6 +170,18 @@ public final class SequencerClient {
         addCommand(callerTokenId, SequencerState.LAYOUT_ENTRY, next.toBytes(), onDone);
     }
 
+    /**
+     * onDone receives null once every batch through timeMillis is committed and no other can follow. Otherwise it receives
+     * the refusal, which is retryable if the leader's clock is about to pass that time.
+     */
+    public void advanceTimePast(long timeMillis, Consumer<Reply.@Nullable Failure> onDone) {
+        addCommand(
+                0,
+                SequencerState.TIME_ENTRY,
+                new ByteWriter(10).writeSignedVarint(timeMillis).toByteArray(),
+                onDone);
+    }
+
     /** Handles a message whose first byte, type, has already been read. */
     public void onMessage(Link link, int type, ByteReader message) {
         if (type == GatewayProtocol.TOKEN_VERSION) {

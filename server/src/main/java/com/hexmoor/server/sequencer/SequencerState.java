@@ -20,6 +20,9 @@ final class SequencerState {
     static final int TOKEN_ENTRY = 5;
     static final int LAYOUT_ENTRY = 6;
 
+    /** A signed varint time, which no later batch precedes. */
+    static final int TIME_ENTRY = 7;
+
     /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
     private static final int LOG_ID_TAG = 0;
 
@@ -99,6 +102,7 @@ final class SequencerState {
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
             case LAYOUT_ENTRY -> layout = Layout.decode(entry.readPayload());
+            case TIME_ENTRY -> timeMillis = entry.readPayload().readSignedVarint();
             default -> throw new MalformedDataException("unknown log entry type=" + entry.getType());
         }
         lastIndex = entry.getIndex();
