@@ -76,6 +76,16 @@ final class ScratchClient implements Node, ResultFrame.Handler {
         }
     }
 
+    /** Sends a few of the transfers so far again. */
+    void resendTransfers() {
+        ByteWriter frame = startSubmission();
+        for (int index = 0; index < 4; index++) {
+            fillTransfer(operationCount++ / 2);
+            SubmitFrame.writeOperation(frame, operation);
+        }
+        link.send(frame);
+    }
+
     @Override
     public void onMessage(Link source, ByteReader frame) {
         if (frame.readByte() == FrameType.RESULTS) {

@@ -8,6 +8,7 @@ import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import java.util.Map;
@@ -23,6 +24,8 @@ final class ScratchTraffic {
     private static final int IDLE_STEP_MILLIS = 10;
     private static final int MAX_IDLE_STEP_COUNT = 1000;
     private static final int LOAD_STEP_COUNT = 200;
+    private static final int FIRST_RESEND_STEP = 100;
+    private static final int RESEND_STEP_COUNT = 20;
     private static final int STOP_STEP_COUNT = 10;
     private static final int MAX_TRANSFERS_PER_STEP = 32;
 
@@ -30,6 +33,7 @@ final class ScratchTraffic {
     private static final Map<String, String> SETTINGS = Map.of(
             "chunk_copy_min_bytes", "512",
             "log_segment_bytes", "65536",
+            "gateway_lookup_retries", "4",
             "id_buffer_entries", "512",
             "checkpoint_interval_millis", "150");
 
@@ -66,6 +70,14 @@ final class ScratchTraffic {
         for (int step = 0; step < LOAD_STEP_COUNT + STOP_STEP_COUNT; step++) {
             if (step == LOAD_STEP_COUNT) {
                 gateway.shutDown(() -> {});
+            }
+            if (step == FIRST_RESEND_STEP) {
+                for (int millis = 0; millis < RetryScore.MIN_AGE_MILLIS; millis += IDLE_STEP_MILLIS) {
+                    group.runStep(IDLE_STEP_MILLIS);
+                }
+            }
+            if (step >= FIRST_RESEND_STEP && step < FIRST_RESEND_STEP + RESEND_STEP_COUNT) {
+                client.resendTransfers();
             }
             client.sendCalls(1 + step % MAX_TRANSFERS_PER_STEP);
             group.runStep();

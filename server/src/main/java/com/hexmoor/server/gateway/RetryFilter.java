@@ -66,25 +66,29 @@ final class RetryFilter {
                 runtime,
                 "id_lookups",
                 ErrorCode.OVERLOADED,
-                "the principal sends more old ids than the replicas can look up",
+                "the archive is slow or unavailable, and too many ids wait for their lookups",
                 RefusalCause.ALL_LEDGERS);
     }
 
     /** Decides about operation, the next item of frame. {@link #startLookups} must follow the verdict WAIT. */
     Verdict checkItem(
             ClientConnection connection, QueuedFrame frame, Operation operation, boolean mayWait, long nowNanos) {
+        // Its refusal must not wait, because the client resends nothing until the queue is empty.
+        if (connection.fences != null && connection.fences.findCause(operation) != null) {
+            return Verdict.ADMIT;
+        }
         if (frame.lookups != null && frame.nextItemIndex < frame.lookups.scannedCount) {
             RetryLookup lookup = frame.lookups.getLookup(frame.nextItemIndex);
             return lookup == null
                     ? Verdict.ADMIT
                     : applyLookup(connection, frame, operation, lookup, mayWait, nowNanos);
         }
-        if (!needsLookup(connection, operation)) {
+        if (!needsLookup(connection, frame, operation)) {
             return Verdict.ADMIT;
         }
         // Like free space in the window, free capacity is used even by a queue that has overflowed.
-        boolean mayStart = lookups.hasCapacity(connection.getUsage().retries) && !isExpiring(frame);
-        return mayWait || mayStart ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
+        boolean mayStart = lookups.hasCapacity(connection.getUsage().retries);
+        return mayWait || mayStart ? Verdict.WAIT : skipLookup(connection, frame, operation);
     }
 
     long doWork(long nowNanos) {
@@ -95,13 +99,20 @@ final class RetryFilter {
         return overtakenItems.isEmpty() ? Long.MAX_VALUE : nextSweepNanos;
     }
 
-    private boolean isExpiring(QueuedFrame frame) {
-        return admission.getServiceNanos() - frame.arrivalServiceNanos > settings.overloadGraceNanos();
+    private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
+        long principal = connection.getToken().principalNumber();
+        if (!connection.retryScore.isResending(minRetryCount) && !lookups.mayNeedArchive(principal, operation)) {
+            return false;
+        }
+        return admission.getServiceNanos() - frame.arrivalServiceNanos <= settings.overloadGraceNanos() / 2
+                || lookups.mayStall(principal, operation);
     }
 
-    private boolean needsLookup(ClientConnection connection, Operation operation) {
-        return connection.retryScore.isResending(minRetryCount)
-                || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
+    /** While the archive answers, a lookup only saves work, so a backlog of lookups causes no refusal. */
+    private Verdict skipLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
+        return lookups.mayStall(connection.getToken().principalNumber(), operation)
+                ? refuseItem(connection, frame, backlogged)
+                : Verdict.ADMIT;
     }
 
     private Verdict applyLookup(
@@ -115,12 +126,16 @@ final class RetryFilter {
         return switch (lookup.getState()) {
             case ADMIT -> Verdict.ADMIT;
             case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;
-            case SEARCHING -> mayWait ? Verdict.WAIT : refuseItem(connection, frame, backlogged);
+            case SEARCHING -> mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);
-            case ARCHIVED_ID ->
-                mayWait && !(lookups.isOverdue(lookup, nowNanos) && delaysAdmission(connection, frame))
+            case ARCHIVED_ID -> {
+                if (!lookups.isOverdue(lookup, nowNanos)) {
+                    yield mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
+                }
+                yield mayWait && !delaysAdmission(connection, frame)
                         ? Verdict.WAIT
                         : refuseUnchecked(connection, frame, operation, lookup);
+            }
             case ARCHIVED_RECORD -> {
                 boolean isOverdue =
                         lookups.isOverdue(lookup, nowNanos) || nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS;
@@ -187,7 +202,7 @@ final class RetryFilter {
         return first.admissibleIndex > firstFrame.nextItemIndex;
     }
 
-    /** Starts the lookups of the whole queue, except in later frames that have waited so long that they will be refused. */
+    /** Starts the lookups of the whole queue. */
     void startLookups(ClientConnection connection, ItemDecoder decoder) {
         Token token = connection.getToken();
         PrincipalUsage usage = connection.getUsage();
@@ -195,14 +210,11 @@ final class RetryFilter {
             if (!lookups.hasCapacity(usage.retries)) {
                 return;
             }
-            if (isExpiring(frame) && !frame.equals(connection.queuedFrames.getFirst())) {
-                continue;
-            }
             FrameLookups scan = frame.getOrCreateLookups();
             while (scan.scannedCount < frame.itemCount && lookups.hasCapacity(usage.retries)) {
                 Operation operation = decoder.decodeItem(scan.unscannedItems.readSection(), token);
                 scan.addLookup(
-                        operation != null && needsLookup(connection, operation)
+                        operation != null && needsLookup(connection, frame, operation)
                                 ? lookups.startLookup(token.principalNumber(), operation, usage.retries)
                                 : null);
             }

@@ -31,7 +31,10 @@ class GatewayFenceTest {
         client.sendFrame(new Hello(Hello.VERSION, GatewayFixture.ADMIN_SECRET, true)::encode);
         Operation funding = createTransfer(5, USD, 1, 2, 1);
         int replica = fixture.cluster.getConfig().findReplicas(USD).getFirst().index();
-        fixture.cluster.getMachine(replica).start(_ -> new ScriptedNode(GatewayFenceTest::failLookup));
+        fixture.cluster
+                .getMachine(replica)
+                .start(_ ->
+                        new ScriptedNode((link, request) -> answerLookup(link, request, RetryProtocol.ARCHIVED_ID)));
         var load = new ClusterHealth.Load(0, Long.MAX_VALUE, Long.MAX_VALUE, new IdStatus(0, true), false);
         var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica), load);
         fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
@@ -56,6 +59,25 @@ class GatewayFenceTest {
         assertThat(client.submitOperations(funding, spending)).allMatch(result -> result.code() == null);
     }
 
+    @Test
+    void unfinishedLookupsCauseNoRefusalWhileTheArchiveAnswers() {
+        var fixture = GatewayFixture.startWithScriptedRelays(Map.of("gateway_lookup_retries", "0"));
+        int replica = fixture.cluster.getConfig().findReplicas(USD).getFirst().index();
+        fixture.cluster
+                .getMachine(replica)
+                .start(_ -> new ScriptedNode((link, request) -> answerLookup(link, request, RetryProtocol.BUSY)));
+        var health = new ClusterHealth.Ledger(true, 0, false, List.of(), List.of(replica));
+        fixture.relays.forEach(relay -> relay.healthOverrides.put(USD, health));
+        fixture.runForMillis(200);
+
+        assertThat(fixture.admin
+                        .submitOperation(createTransfer(5, USD, 1, 2, 1))
+                        .code())
+                .isNull();
+        assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_id_lookups_total"))
+                .isOne();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 0", "false, 60"})
     void connectionLimitFencesEveryLedger(boolean hasSaturatedAccount, int lagMillis) {
@@ -78,10 +100,10 @@ class GatewayFenceTest {
         }
     }
 
-    private static void failLookup(Link link, ByteReader request) {
+    private static void answerLookup(Link link, ByteReader request, int status) {
         if (request.readByte() == MessageType.FIND_ORIGINALS && request.readVarint() == USD) {
             var reply = new ByteWriter().writeByte(MessageType.ORIGINALS).writeVarint(request.readVarint());
-            link.send(reply.writeBoolean(true).writeVarint(0).writeByte(RetryProtocol.ARCHIVED_ID));
+            link.send(reply.writeBoolean(true).writeVarint(0).writeByte(status));
         }
     }
 }

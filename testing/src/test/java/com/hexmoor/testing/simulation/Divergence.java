@@ -59,7 +59,9 @@ final class Divergence {
 
     private void alterMessage(ByteReader message) {
         byte[] bytes = message.getArray();
-        if (isAltered || bytes[message.getOffset()] == MessageType.HISTORY) {
+        if (isAltered
+                || bytes[message.getOffset()] == MessageType.HISTORY
+                || bytes[message.getOffset()] == MessageType.FIND_ORIGINALS) {
             return;
         }
         for (int start = 0, end = encodedBalance.length; end <= bytes.length && !isAltered; start++, end++) {

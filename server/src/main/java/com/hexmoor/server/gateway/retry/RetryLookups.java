@@ -129,6 +129,17 @@ public final class RetryLookups {
         return hasArchivedIds && selectLedgers(principal, operation) > 0;
     }
 
+    /** Returns whether, in addition, the archive seems to be slow or down. */
+    public boolean mayStall(long principal, Operation operation) {
+        int ledgerCount = selectLedgers(principal, operation);
+        for (int index = 0; index < ledgerCount; index++) {
+            if (isArchiveSlow || isArchiveStalled(selectedLedgers[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A principal may take half of what the others leave. */
     public boolean hasCapacity(RetryUsage usage) {
         return usage.searchingBytes <= MAX_SEARCHING_BYTES - totalUsage.searchingBytes;
@@ -178,7 +189,7 @@ public final class RetryLookups {
         }
         requests.remove(requestId);
         // A hedge says nothing about the first replica's files.
-        if (!askNextReplica(request, nowNanos) && request.replicaIndex > 0 && !isHedging(request.ledger)) {
+        if (!askNextReplica(request, nowNanos) && request.replicaIndex > 0 && !isArchiveStalled(request.ledger)) {
             Ledger ledger = ledgers.get(request.ledger);
             ledger.preferredNode = request.replicas.get(request.replicaIndex).index();
             ledger.preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
@@ -242,8 +253,7 @@ public final class RetryLookups {
         }
     }
 
-    /** Fresh transfers then wait for lookups, so one slow replica must not delay them. */
-    private boolean isHedging(int ledger) {
+    private boolean isArchiveStalled(int ledger) {
         return ledgers.get(ledger).archivedIds.isArchiveStalled();
     }
 
@@ -278,7 +288,7 @@ public final class RetryLookups {
 
     private void sendRequest(Request request, long nowNanos) {
         if (request.replicaIndex == request.replicas.size()) {
-            request.lookups.forEach(lookup -> handleUnanswered(request, lookup, nowNanos));
+            request.lookups.forEach(lookup -> handleUnanswered(request, lookup));
             return;
         }
         out.clear()
@@ -290,20 +300,22 @@ public final class RetryLookups {
         Link link = links.getLink(request.replicas.get(request.replicaIndex).index());
         if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
             request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
-            request.hedgeNanos = request.replicaIndex == 0 && request.replicas.size() > 1 && isHedging(request.ledger)
-                    ? nowNanos + HEDGE_DELAY_NANOS
-                    : Long.MAX_VALUE;
+            // During an outage fresh transfers wait for lookups, and one slow replica must not delay them.
+            request.hedgeNanos =
+                    request.replicaIndex == 0 && request.replicas.size() > 1 && isArchiveStalled(request.ledger)
+                            ? nowNanos + HEDGE_DELAY_NANOS
+                            : Long.MAX_VALUE;
             MessageFragments.sendMessage(link, out);
         }
     }
 
-    private void handleUnanswered(Request request, RetryLookup lookup, long nowNanos) {
+    private void handleUnanswered(Request request, RetryLookup lookup) {
         long ledgerBit = lookup.getLedgerBit(request.ledger);
         if (lookup.isFinished()) {
             return;
         }
         if ((lookup.archiveBits & ledgerBit) != 0) {
-            isArchiveSlow |= nowNanos - lookup.archiveStartNanos > ARCHIVE_TIMEOUT_NANOS;
+            isArchiveSlow = true;
             setState(lookup, State.UNREADABLE);
         } else if (request.wasRejected) {
             queueLookup(request.ledger, lookup);

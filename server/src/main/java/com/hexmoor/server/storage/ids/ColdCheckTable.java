@@ -4,17 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks by their keys. They are chained through their own fields, because unordered ids add one for every operation. */
 final class ColdCheckTable {
-    private static final int MIN_BUCKET_COUNT = 16;
+    private static final int MIN_BUCKET_COUNT = 1024;
+    private static final int SHRINK_RATIO = 256;
 
     private @Nullable ColdCheck[] buckets = new ColdCheck[MIN_BUCKET_COUNT];
     private int checkCount;
 
-    /** One bit for each check added since the table was empty, which spares most claims the buckets' cache miss. */
-    private long hashBits;
-
     @Nullable
     ColdCheck findCheck(long hash, long space, long high, long low) {
-        if ((hashBits >>> hash & 1) == 0) {
+        if (checkCount == 0) {
             return null;
         }
         ColdCheck check = buckets[getBucket(hash)];
@@ -32,9 +30,8 @@ final class ColdCheckTable {
     /** The table must lack check's key. */
     void addCheck(ColdCheck check) {
         if (2 * ++checkCount > buckets.length) {
-            growTable();
+            resizeTable(2 * buckets.length);
         }
-        hashBits |= 1L << check.key.hash();
         linkCheck(check);
     }
 
@@ -54,12 +51,15 @@ final class ColdCheckTable {
             previous.nextInBucket = check.nextInBucket;
         }
         check.nextInBucket = null;
-        hashBits = --checkCount == 0 ? 0 : hashBits;
+        // Every claim reads a bucket, so the table must return to the cache after a burst.
+        if (--checkCount * SHRINK_RATIO < buckets.length && buckets.length > MIN_BUCKET_COUNT) {
+            resizeTable(buckets.length / 2);
+        }
     }
 
-    private void growTable() {
+    private void resizeTable(int bucketCount) {
         @Nullable ColdCheck[] previous = buckets;
-        buckets = new ColdCheck[2 * previous.length];
+        buckets = new ColdCheck[bucketCount];
         for (ColdCheck first : previous) {
             for (ColdCheck check = first, next; check != null; check = next) {
                 next = check.nextInBucket;
