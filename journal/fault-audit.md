@@ -84,6 +84,21 @@ The reading also found three limits. A forward clock jump on a leader held batch
 | Old history was never verified | A scrub at 4 MiB/s a node. It also checks outcomes, which are outside the checksum. | A stored cursor, which needs a new file; a random first segment covers the history across restarts |
 | Account hashes were comparable only with nothing undecided | A replica splits its input before the first operation of each hash range, takes the tables' hash, and corrects the terms of the queued accounts through balance reads. An operation costs one comparison. | Summing weight times amount for each range, which costs a multiplication and a lookup for each leg |
 
+### Netty
+
+`process/net`, `process/tls` and the connection classes of `http` were read at `82b80ca`. The references were the 4.2 API page of
+`SslHandler`, `AbstractChannel` in the 4.2.21 sources, and `SslHandler`'s source of an earlier release. The reading found no defect.
+
+| Netty's rule | The code |
+|---|---|
+| The last inbound handler releases a message | `LinkHandler` does so in `finally`. `HttpConnection` releases what it has consumed, and its queue when the channel ends. |
+| A write takes ownership, also on a closed channel | Frames that are never written are released when the link closes. HTTP responses wrap arrays, so a dropped one holds no pooled memory. |
+| The outbound buffer has no limit | Nothing uses `isWritable`. Links count their own bytes until the write's future completes, and an HTTP connection has one response at a time. |
+| With auto-read off, `SslHandler` still reads until it has a record or a handshake | That is bounded, and the throttle counts what arrives. A paused link's silence does not count toward its timeout. |
+| `close` first sends `close_notify`, and waits up to 3 s for that | A closed client's unread output stays in memory for that long, outside the gateway's budget. With a 256 MiB heap, 300 connections that requested 8 MiB pages and never read raised the process to 584 MiB; another client's 95 transfers all committed. |
+| A handshake times out after 10 s, and its result is an event | An outgoing link sends nothing before that event has shown the expected node |
+| The HTTP decoder reports errors in `decoderResult` | Checked for every message. Two lengths, a length with chunked encoding, a cut body and a 9,000-byte header each got 400 and a close. A half-close, and `HEAD` pipelined after `100 Continue`, got the right responses. |
+
 ## Reading chunk replication
 
 Read at `bccd3fc`: the package `chunks`, and its uses in the sequencer, Raft, the relay and the gateway. No path gives a
@@ -158,7 +173,7 @@ From run 11 on, a machine was also replaced, and its node started after the load
 | 12, at `6878998` | Small partitions again, up to 256 of them cached on disk; one final retry in 500 | As run 11, on 47.3 million results, with the same two 400s. The archive outage left about 130,000/s. The restored cluster shared MinIO's machine and was stopped unchecked. |
 | 13, at `3585b33` | Two later fixes; a machine for the restored cluster | As run 12, on 46.1 million results, with four such 400s. The restore was 6 s behind and took 110 s. Its USD replicas then still had 29 million positions to execute after 100 s, and we stopped it unchecked. |
 
-Run 11 was easier than the others on purpose, to get a verdict on safety while the cold checks were being fixed. Three limits remain.
+Run 11 was easier than the others on purpose, to get a verdict on safety while the cold checks were being fixed. These runs left three gaps.
 
 - A log page reads each duplicate's original by itself. In run 12 the page with the 5,413 final retries timed out for about two minutes, while the restored cluster also loaded MinIO. Run 13 had no such timeout.
 - After the second power loss everywhere, runs 12 and 13 stayed near 70,000/s for 40 s, and had no steady full rate when the load ended 15 s later. We did not find the cause.
@@ -186,9 +201,42 @@ above the new limit; three full ledgers moved onto one small heap; and 1,000 led
 ### Changed tests
 
 Four changed tests had become weaker: two of admission, the scrub's last segments, and the simulator's check of totals on added
-ledgers. They were made strict again. One relaxation remains. The simulator puts back an archived segment that it destroyed if every
-replica's disk was damaged too. Snapshots omit archived segments, so replacing each disk in turn loses it even though the siblings
-had it. The fault model now excludes a lost archive object.
+ledgers. They were made strict again. A fifth let the simulator put back an archived segment once every replica's disk had been replaced.
+It was removed when snapshots began to backfill such segments.
+
+## Retrying everything, and checking the restore
+
+Run 13 had sampled its retries, left its restored cluster unchecked, and explained four errors away.
+
+| Gap | Change | Shown to fail by |
+|---|---|---|
+| One final retry in 500 | All, with one deadline for the whole set. A deadline for each batch had accepted any rate above 67 a second. | Run 14 |
+| No lookups, log pages or updates through HTTP | A parser of its own turns log entries into records for the existing checker | Eight altered pages in `CheckersTest`; a gateway altered to print a wrong `leg` and `original_position` gave 36 violations in 4,322 records |
+| A restored cluster's answers were not compared | Each retry's result must be in its published order, and it gets every kind of read | Five altered results in `CheckersTest` |
+| 400 from 1.0.0 | `--upgrade-second`. Detecting the version was rejected: a regression could then turn the check off. | Any permanent error is a violation |
+
+Gateways now answer some old retries without sequencing them, so a duplicate result no longer needs its own log entry. It needs a second
+accepted submission instead, and a result without the flag must follow every position seen before it was sent.
+
+### Constructed schedules, second set
+
+Most findings came from doing a runbook's steps late or twice. No simulator seed and no recorded run had shown them.
+
+| Schedule | Finding | Fix |
+|---|---|---|
+| After a disaster, nodes start with empty disks before `restore` runs | The new leader overwrote the archived state: the restore reached position 2 of 20,008, without tokens. With every disk empty, `status` reported no problems, and a committed transfer's retry was rejected. | The state names its log, and an archive that is ahead halts the log |
+| Upgrade, return to the 1.0.0 copies, and upgrade again with the same archive | The restore mixed both histories, and had only the EUR legs of 50,000 FX transfers | The same |
+| That fix, with a read at a past position | It returned the other history's balances, from its common checkpoint | FIX14 |
+| Restore at a position before a `ledger add`, then add another ledger | A token for the omitted ledger could read and debit the new one | `restore` removes such ranges |
+| Read totals `at` the present time under load, and again later | 2 of 300 answers changed | FIX13 |
+| `restore --set history_segment_bytes` | A cluster that could not start | Refused |
+| `restore --defer-copy` | `status` did not say that the old archive was still needed | A warning |
+| Change `id_partition_positions`, and replace disks | One replica warned that the archive lags | FIX6 |
+
+These showed nothing: 58 lost archive objects, with every disk replaced while the archive was down; a restore of a restore whose copy was
+deferred; every copy of a ledger started empty; `archive_url` removed and set again; eight restores of a running cluster; 10,500 transfers
+with 64 legs and 16 conditions on 256 MiB heaps; and the README in a fresh clone. None of 154 variants of an account file, a transfer
+file, a hosts file and `client.toml`, with other encodings, separators and number formats, was misread.
 
 ## Wrong guesses
 
