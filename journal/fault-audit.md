@@ -226,12 +226,12 @@ Most findings came from doing a runbook's steps late or twice. No simulator seed
 |---|---|---|
 | After a disaster, nodes start with empty disks before `restore` runs | The new leader overwrote the archived state: the restore reached position 2 of 20,008, without tokens. With every disk empty, `status` reported no problems, and a committed transfer's retry was rejected. | The state names its log, and an archive that is ahead halts the log |
 | Upgrade, return to the 1.0.0 copies, and upgrade again with the same archive | The restore mixed both histories, and had only the EUR legs of 50,000 FX transfers | The same |
-| That fix, with a read at a past position | It returned the other history's balances, from its common checkpoint | FIX14 |
+| That fix, with a read at a past position | It returned the other history's balances, from its common checkpoint | Nodes read nothing from the archive of another log |
 | Restore at a position before a `ledger add`, then add another ledger | A token for the omitted ledger could read and debit the new one | `restore` removes such ranges |
-| Read totals `at` the present time under load, and again later | 2 of 300 answers changed | FIX13 |
+| Read totals `at` the present time under load, and again later | 2 of 300 answers changed | The log must first pass that time. The audit now checks cut-offs. |
 | `restore --set history_segment_bytes` | A cluster that could not start | Refused |
 | `restore --defer-copy` | `status` did not say that the old archive was still needed | A warning |
-| Change `id_partition_positions`, and replace disks | One replica warned that the archive lags | FIX6 |
+| Change `id_partition_positions`, and replace disks | One replica warned that the archive lags | A changed value is refused |
 
 These showed nothing: 58 lost archive objects, with every disk replaced while the archive was down; a restore of a restore whose copy was
 deferred; every copy of a ledger started empty; `archive_url` removed and set again; eight restores of a running cluster; 10,500 transfers

@@ -1,4 +1,5 @@
 package com.hexmoor.testing.audit;
+import java.util.ArrayList;
 
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
@@ -20,10 +21,13 @@ final class ObservationChecker {
     /** A comparison that must run when the replay is at position. */
     private record PendingCheck(long position, Promise promise, Consumer<LogRecord> compare) {}
 
+    private record Cutoff(long timeMillis, long position) {}
+
     private final SerialExecutor executor;
     private final AuditReport report;
     private final StatementChecker statements;
     private final AccountPageChecker accountPages;
+    private final List<Cutoff> cutoffs = new ArrayList<>();
     private final PriorityQueue<PendingCheck> pending =
             new PriorityQueue<>(Comparator.comparingLong(PendingCheck::position));
 
@@ -45,6 +49,7 @@ final class ObservationChecker {
 
     void finish() {
         statements.finish();
+        cutoffs.forEach(this::checkCutoff);
         for (PendingCheck check : pending) {
             report.addViolation(
                     check.promise(), "a read saw position " + check.position() + ", which is not published");
@@ -76,9 +81,20 @@ final class ObservationChecker {
                 pending.add(new PendingCheck(
                         position, Promise.ACCOUNT_PAGES, _ -> accountPages.comparePage(request, page)));
             }
+            case Reply.Position cutoff -> cutoffs.add(new Cutoff(((Request.FindPosition) read.request()).timeMillis(), cutoff.position()));
             case Reply.Records records -> addRecords(read, records.page());
             default ->
                 report.addViolation(Promise.STABLE_RECORDS, "an acknowledged id is not found: " + read.request());
+        }
+    }
+
+    private void checkCutoff(Cutoff cutoff) {
+        report.addChecks(Promise.CUTOFFS, 1);
+        long lastPosition = executor.getLastPosition();
+        if (cutoff.position() > lastPosition
+                || (cutoff.position() > 0 && executor.getTimeMillis(cutoff.position()) > cutoff.timeMillis())
+                || (cutoff.position() < lastPosition && executor.getTimeMillis(cutoff.position() + 1) <= cutoff.timeMillis())) {
+            report.addViolation(Promise.CUTOFFS, cutoff + " differs from the published order");
         }
     }
 

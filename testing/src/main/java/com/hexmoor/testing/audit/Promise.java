@@ -17,6 +17,7 @@ public enum Promise {
     STABLE_RECORDS("lookups and log pages equal the final published order", "records"),
     STATEMENTS("a statement lists exactly its account's committed transfers", "statements"),
     ACCOUNT_PAGES("an account page equals serial execution through its position", "pages"),
+    CUTOFFS("a time's position is the last one at or before it", "times"),
     VALID_RESPONSES("a valid call gets its answer or a retryable error", "calls"),
     RESTORED_PREFIX("a restored cluster has a prefix of the published order", "positions"),
     REPLICAS_AGREE("every replica's accounts equal serial execution", "replicas"),

@@ -39,6 +39,7 @@ final class ReadSender implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom();
     private final Operation operation = new Operation();
     private final long startMillis;
+    private final long upgradeMillis;
     private final HttpGateways httpGateways;
     private final HttpReader http;
     private final AtomicInteger pendingCount = new AtomicInteger();
@@ -61,10 +62,8 @@ final class ReadSender implements AutoCloseable {
                     .withTimeout(options.timeout()));
         }
         httpGateways = new HttpGateways(config, options.timeout());
-        http = new HttpReader(
-                httpGateways,
-                clients.getFirst().getLedgers(),
-                () -> System.currentTimeMillis() - startMillis >= upgradeTime.toMillis());
+        upgradeMillis = startMillis + upgradeTime.toMillis();
+        http = new HttpReader(httpGateways, clients.getFirst().getLedgers(), this::isUpgraded);
     }
 
     void sendRandomRead() {
@@ -90,6 +89,8 @@ final class ReadSender implements AutoCloseable {
                 && Recording.getOutcome(result) == Outcome.COMMITTED
                 && operation.type == Operation.TRANSFER) {
             sendStatementRead(seenPosition);
+        } else if (kind == 42 && isUpgraded()) {
+            sendRequest(seenPosition, new Request.FindPosition(sampleCutoffMillis()), false);
         } else {
             sendRequest(seenPosition, new Request.ReadBalances(minPosition, sampleAccounts()), false);
         }
@@ -125,6 +126,16 @@ final class ReadSender implements AutoCloseable {
         isClosing = true;
         httpGateways.close();
         clients.forEach(HexmoorClient::close);
+    }
+
+    private boolean isUpgraded() {
+        return System.currentTimeMillis() >= upgradeMillis;
+    }
+
+    /** Prefers recent times, which later batches are the most likely to precede. */
+    private long sampleCutoffMillis() {
+        long nowMillis = System.currentTimeMillis();
+        return random.nextInt(20) > 0 ? nowMillis : nowMillis - random.nextLong(Math.max(1, nowMillis - startMillis));
     }
 
     /** Prefers recent submissions, whose accounts are the most likely to have undecided legs. */

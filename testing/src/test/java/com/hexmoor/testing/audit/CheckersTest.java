@@ -76,6 +76,8 @@ class CheckersTest {
         addStatement(_ -> {}, "");
         addStatement(List::removeLast, "cursor");
         addAccountPage(_ -> {});
+        addCutoff(TIME_MILLIS, log.size());
+        addCutoff(TIME_MILLIS - 1, 0);
         assertViolations();
     }
 
@@ -260,6 +262,13 @@ class CheckersTest {
         addAccountPage(accounts ->
                 accounts.set(0, new Reply.Account(accounts.getFirst().number(), -1, 0, 0)));
         assertViolations(Promise.ACCOUNT_PAGES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -1", "0, 1", "-1, 0"})
+    void findsAWrongCutoff(int timeOffset, int positionOffset) {
+        addCutoff(TIME_MILLIS + timeOffset, (long) log.size() + positionOffset);
+        assertViolations(Promise.CUTOFFS);
     }
 
     @Test
@@ -448,6 +457,10 @@ class CheckersTest {
     private void addRead(long minPosition, Reply.Balances reply) {
         var request = new Request.ReadBalances(minPosition, workload.listWitnessAccounts(0));
         recording.addObservation(new Observation(recording.getSeenPosition(), request, reply, true));
+    }
+
+    private void addCutoff(long timeMillis, long position) {
+        recording.addObservation(new Observation(0, new Request.FindPosition(timeMillis), new Reply.Position(position), false));
     }
 
     private void addTotals(BigInteger excess) {
