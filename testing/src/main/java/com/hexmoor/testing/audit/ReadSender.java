@@ -30,6 +30,7 @@ final class ReadSender implements AutoCloseable {
     private static final int LOG_PAGE_RECORDS = 20;
     private static final int PAGE_LIMIT = 50;
     private static final int STATEMENT_PAGE_COUNT = 6;
+    private static final int MAX_CUTOFF_LEAD_MILLIS = 50;
     private static final int READS_PER_ROUND = 300;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -132,10 +133,10 @@ final class ReadSender implements AutoCloseable {
         return System.currentTimeMillis() >= upgradeMillis;
     }
 
-    /** Prefers recent times, which later batches are the most likely to precede. */
+    /** Prefers times that the log has not passed yet. */
     private long sampleCutoffMillis() {
         long nowMillis = System.currentTimeMillis();
-        return random.nextInt(20) > 0 ? nowMillis : nowMillis - random.nextLong(Math.max(1, nowMillis - startMillis));
+        return random.nextInt(20) > 0 ? nowMillis + random.nextInt(MAX_CUTOFF_LEAD_MILLIS) : nowMillis - random.nextLong(Math.max(1, nowMillis - startMillis));
     }
 
     /** Prefers recent submissions, whose accounts are the most likely to have undecided legs. */
