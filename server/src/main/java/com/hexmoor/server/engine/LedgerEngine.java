@@ -241,8 +241,8 @@ public final class LedgerEngine {
     }
 
     /** Reports account as of the cursor, now or once the operations on it are decided. */
-    public void observeAccount(long account, BalanceObserver observer, long token) {
-        accounts.observe(account, observer, token);
+    public void observeAccount(long account, BalanceObserver observer, long itemId) {
+        accounts.observe(account, observer, itemId);
     }
 
     public int countWaitingObservers(long account) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * read is repeated in the next zone, and the first attempt whose items all have one position is the answer.
  */
 final class BalanceReads {
-    /** An item's token is its attempt's number and then its index. */
+    /** An item's id is its attempt's number and then its index. */
     private static final int INDEX_BITS = 14;
 
     private static final long MAX_HEDGE_NANOS = 1_000_000_000;
@@ -123,9 +123,9 @@ final class BalanceReads {
                         : runtime.getSelf().zone());
     }
 
-    void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
-        Attempt attempt = attempts.get(token >>> INDEX_BITS);
-        int index = (int) token & ((1 << INDEX_BITS) - 1);
+    void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+        Attempt attempt = attempts.get(itemId >>> INDEX_BITS);
+        int index = (int) itemId & ((1 << INDEX_BITS) - 1);
         if (attempt == null || attempt.items[index] != null) {
             return;
         }
@@ -270,16 +270,16 @@ final class BalanceReads {
         int headerBytes =
                 out.writeVarint(targetPosition).writeVarint(maxWaitNanos).getLength();
         for (Attempt attempt : sentAttempts) {
-            long token = attempt.number << INDEX_BITS;
+            long itemId = attempt.number << INDEX_BITS;
             for (Request.AccountKey key : attempt.read.accounts) {
                 if (out.getLength() + MAX_ITEM_BYTES > link.getMaxMessageBytes()) {
                     link.send(out);
                     out.truncate(headerBytes);
                 }
                 if (relayViews.chooseReadRelay(attempt.zone, key.ledger()).equals(relay)) {
-                    out.writeVarint(token).writeVarint(key.ledger()).writeVarint(key.account());
+                    out.writeVarint(itemId).writeVarint(key.ledger()).writeVarint(key.account());
                 }
-                token++;
+                itemId++;
             }
         }
         link.send(out);

@@ -237,8 +237,8 @@ public final class GatewayNode implements Node {
         }
 
         @Override
-        public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
-            balanceReads.onBalance(token, position, state, balance, overdraftLimit);
+        public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+            balanceReads.onBalance(itemId, position, state, balance, overdraftLimit);
         }
     }
 }

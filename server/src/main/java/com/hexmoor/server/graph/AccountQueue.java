@@ -105,14 +105,14 @@ public final class AccountQueue extends Bounds {
     }
 
     /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. */
-    public void observe(BalanceObserver observer, long token, long overdraftLimit, int state) {
+    public void observe(BalanceObserver observer, long itemId, long overdraftLimit, int state) {
         Entry tail = sentinel.previous;
         long position = isEmpty() ? 0 : tail.position + (tail.isBalanceRead ? 0 : 1);
         Entry entry = createEntry(position, 0, Rank.ACCOUNT, Entry.SETTLED, 0, 0);
         entry.isBalanceRead = true;
         Entry.Detail detail = entry.getDetail();
         detail.observer = observer;
-        detail.token = token;
+        detail.itemId = itemId;
         detail.overdraftLimit = overdraftLimit;
         detail.state = state;
         linkEntry(entry);
@@ -197,7 +197,7 @@ public final class AccountQueue extends Bounds {
             Entry entry = sentinel.next;
             Entry.Detail detail = entry.getDetail();
             requireNonNull(detail.observer)
-                    .onBalance(detail.token, account, entry.delta, detail.overdraftLimit, detail.state);
+                    .onBalance(detail.itemId, account, entry.delta, detail.overdraftLimit, detail.state);
             detail.observer = null;
             observerCount--;
             resolve(entry, false);

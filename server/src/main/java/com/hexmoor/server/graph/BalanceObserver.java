@@ -3,5 +3,5 @@ package com.hexmoor.server.graph;
 /** Receives an account's exact state at the position at which it was requested. */
 @FunctionalInterface
 public interface BalanceObserver {
-    void onBalance(long token, long account, long balance, long overdraftLimit, int state);
+    void onBalance(long itemId, long account, long balance, long overdraftLimit, int state);
 }

@@ -23,7 +23,7 @@ public final class Entry {
         @Nullable
         BalanceObserver observer;
 
-        long token;
+        long itemId;
     }
 
     final int id;

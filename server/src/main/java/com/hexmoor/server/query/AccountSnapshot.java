@@ -28,16 +28,16 @@ final class AccountSnapshot {
 
     /** Receives unordered accounts on the node thread. */
     static final class Collector implements AccountVisitor {
-        private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-        private final ByteWriter chunk = new ByteWriter();
+        private final ArrayDeque<byte[]> buffers = new ArrayDeque<>();
+        private final ByteWriter buffer = new ByteWriter();
         private int rowCount;
 
         @Override
         public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-            writeRow(chunk, number, balance, overdraftLimit, state);
+            writeRow(buffer, number, balance, overdraftLimit, state);
             if (++rowCount % ROWS_PER_RUN == 0) {
-                chunks.add(chunk.toByteArray());
-                chunk.clear();
+                buffers.add(buffer.toByteArray());
+                buffer.clear();
             }
         }
     }
@@ -45,11 +45,11 @@ final class AccountSnapshot {
     /** Consumes the collected accounts, which reach position through the visitor that adjustment returns. */
     AccountSnapshot(long position, Collector collector, UnaryOperator<AccountVisitor> adjustment) {
         this.position = position;
-        collector.chunks.add(collector.chunk.toByteArray());
+        collector.buffers.add(collector.buffer.toByteArray());
         var sorter = new RunSorter(Math.min(collector.rowCount, ROWS_PER_RUN));
         AccountVisitor visitor = adjustment.apply(sorter);
-        while (!collector.chunks.isEmpty()) {
-            var row = new RowCursor(new ByteReader(collector.chunks.remove()));
+        while (!collector.buffers.isEmpty()) {
+            var row = new RowCursor(new ByteReader(collector.buffers.remove()));
             while (row.readNext()) {
                 visitor.visitAccount(row.number, row.balance, row.overdraftLimit, row.state);
             }

@@ -61,7 +61,7 @@ final class StatementReader {
         }
         tailFilters.removeFiltersThrough(sealedPosition);
         for (long scannedPosition = position; !isFinished() && scannedPosition < readPosition; ) {
-            scannedPosition = readTailChunk(scannedPosition);
+            scannedPosition = readTailSection(scannedPosition);
         }
         if (!isOpened && !hasMore) {
             return new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist");
@@ -132,7 +132,7 @@ final class StatementReader {
     }
 
     /** Reads or skips the records of one filter after afterPosition, and returns the position that it has reached. */
-    private long readTailChunk(long afterPosition) {
+    private long readTailSection(long afterPosition) {
         TailFilters.Filter next = tailFilters.findNextFilter(afterPosition);
         if (next != null && next.afterPosition <= afterPosition) {
             if (next.mayContain(query.account())) {

@@ -6,11 +6,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bloom filters of the accounts in each chunk of the history that no summary covers yet. A statement leaves them behind
+ * Bloom filters of the accounts in each section of the history that no summary covers yet. A statement leaves them behind
  * as it scans, so that the next one skips most of that tail. Thread-safe.
  */
 final class TailFilters {
-    private static final int MAX_CHUNK_BYTES = 128 << 10;
+    private static final int MAX_SECTION_BYTES = 128 << 10;
     private static final int PROBE_COUNT = 3;
     private static final int PROBE_HASH_BITS = 21;
 
@@ -22,10 +22,10 @@ final class TailFilters {
         private final long[] words;
         private int remainingBytes;
 
-        /** The filter has about 14 bits for each leg of a chunk of two-leg transfers. */
+        /** The filter has about 14 bits for each leg of a section of two-leg transfers. */
         Filter(long afterPosition, long segmentBytes) {
             this.afterPosition = afterPosition;
-            remainingBytes = (int) Math.min(MAX_CHUNK_BYTES, segmentBytes / 8);
+            remainingBytes = (int) Math.min(MAX_SECTION_BYTES, segmentBytes / 8);
             words = new long[remainingBytes / Long.SIZE];
         }
 

@@ -29,17 +29,17 @@ final class BalanceRouter implements ResultStream.Handler {
     private final List<ReplicaPeer> readers = new ArrayList<>();
     private long waitingBytes;
 
-    // A ring of the reads in flight, by the token that the replica sees. An overwritten read is never answered.
+    // A ring of the reads in flight, by the item id that the replica sees. An overwritten read is never answered.
     private final @Nullable Link[] gatewayLinks;
-    private final long[] gatewayTokens;
-    private long nextToken;
+    private final long[] gatewayItemIds;
+    private long nextItemId;
 
     BalanceRouter(Gateways gateways, IntFunction<@Nullable ReplicaPeer> findReader, RelayLimits limits) {
         this.gateways = gateways;
         this.findReader = findReader;
         maxWaitingBytes = limits.heldBytes() / 2;
         gatewayLinks = new Link[Math.max(limits.windowPositions() / 16, 256)];
-        gatewayTokens = new long[gatewayLinks.length];
+        gatewayItemIds = new long[gatewayLinks.length];
     }
 
     void addRequest(Link gateway, ByteReader message, long nowNanos) {
@@ -65,13 +65,13 @@ final class BalanceRouter implements ResultStream.Handler {
     }
 
     @Override
-    public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
-        int index = (int) (token % gatewayLinks.length);
+    public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+        int index = (int) (itemId % gatewayLinks.length);
         Link gateway = gatewayLinks[index];
         ResultStream results =
-                gateway != null && nextToken - token <= gatewayLinks.length ? gateways.findResults(gateway) : null;
+                gateway != null && nextItemId - itemId <= gatewayLinks.length ? gateways.findResults(gateway) : null;
         if (results != null) {
-            results.addBalance(gatewayTokens[index], position, state, balance, overdraftLimit);
+            results.addBalance(gatewayItemIds[index], position, state, balance, overdraftLimit);
         }
     }
 
@@ -99,20 +99,20 @@ final class BalanceRouter implements ResultStream.Handler {
 
     private void dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
         while (read.items.hasRemaining()) {
-            long token = nextToken++;
-            int index = (int) (token % gatewayLinks.length);
+            long itemId = nextItemId++;
+            int index = (int) (itemId % gatewayLinks.length);
             gatewayLinks[index] = read.gateway;
-            gatewayTokens[index] = read.items.readVarint();
+            gatewayItemIds[index] = read.items.readVarint();
             ReplicaPeer reader = findReader.apply(read.items.readVarintAsInt());
             long account = read.items.readVarint();
             if (reader == null) {
-                onBalance(token, head.position(), ResultStream.STATE_RETRY, 0, 0);
+                onBalance(itemId, head.position(), ResultStream.STATE_RETRY, 0, 0);
                 continue;
             }
             if (reader.balanceReads.isEmpty()) {
                 readers.add(reader);
             }
-            reader.balanceReads.writeVarint(token).writeVarint(account);
+            reader.balanceReads.writeVarint(itemId).writeVarint(account);
             if (reader.balanceReads.getLength() > reader.node.output.getMaxPayloadBytes() / 2) {
                 reader.writeSections(head, nowNanos);
             }

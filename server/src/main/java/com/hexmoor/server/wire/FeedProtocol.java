@@ -19,7 +19,7 @@ public final class FeedProtocol {
     /** Feed: a {@link ResultStream} of other ledgers' reads and of outcomes. */
     public static final int RESULTS = 2;
 
-    /** Feed: varint position, then pairs of varint token and varint account. */
+    /** Feed: varint position, then pairs of varint item id and varint account. */
     public static final int READ_BALANCES = 3;
 
     /** Feed: varint subscription number, varint position of the relay. Slices follow from the subscribed cursor. */

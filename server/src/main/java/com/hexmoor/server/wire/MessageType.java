@@ -40,7 +40,7 @@ public final class MessageType {
 
     /**
      * Gateway to relay: varint minPosition, varint target position, varint nanoseconds to wait for that target, then
-     * items of varint token, varint ledger and varint account. All items are read at one position, at least minPosition.
+     * items of varint id, varint ledger and varint account. All items are read at one position, at least minPosition.
      * Each is answered by itself in RESULTS, or never.
      */
     public static final int READ_BALANCES = 53;

@@ -67,7 +67,7 @@ public final class ResultStream {
         /** The batch time of the outcomes that follow, in a stream that comes from a history. */
         default void onBatchTime(long timeMillis) {}
 
-        default void onBalance(long token, long position, int state, long balance, long overdraftLimit) {}
+        default void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {}
 
         /** What ledger read for the operation at position: pairs of a check's rank byte and its signed varint read. */
         default void onReads(long position, int ledger, byte[] bytes, int offset, int length) {}
@@ -143,8 +143,8 @@ public final class ResultStream {
         addPlacement(NO_CHUNK, lastPosition, timeMillis);
     }
 
-    public void addBalance(long token, long position, int state, long balance, long overdraftLimit) {
-        writeHeader(BALANCE, position).writeVarint(token).writeByte(state);
+    public void addBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+        writeHeader(BALANCE, position).writeVarint(itemId).writeByte(state);
         out.writeSignedVarint(balance).writeVarint(overdraftLimit);
     }
 

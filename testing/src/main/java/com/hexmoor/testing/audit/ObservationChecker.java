@@ -1,5 +1,4 @@
 package com.hexmoor.testing.audit;
-import java.util.ArrayList;
 
 import com.hexmoor.cli.verify.Fingerprints;
 import com.hexmoor.cli.verify.LogRecord;
@@ -10,6 +9,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +81,8 @@ final class ObservationChecker {
                 pending.add(new PendingCheck(
                         position, Promise.ACCOUNT_PAGES, _ -> accountPages.comparePage(request, page)));
             }
-            case Reply.Position cutoff -> cutoffs.add(new Cutoff(((Request.FindPosition) read.request()).timeMillis(), cutoff.position()));
+            case Reply.Position cutoff ->
+                cutoffs.add(new Cutoff(((Request.FindPosition) read.request()).timeMillis(), cutoff.position()));
             case Reply.Records records -> addRecords(read, records.page());
             default ->
                 report.addViolation(Promise.STABLE_RECORDS, "an acknowledged id is not found: " + read.request());
@@ -93,7 +94,8 @@ final class ObservationChecker {
         long lastPosition = executor.getLastPosition();
         if (cutoff.position() > lastPosition
                 || (cutoff.position() > 0 && executor.getTimeMillis(cutoff.position()) > cutoff.timeMillis())
-                || (cutoff.position() < lastPosition && executor.getTimeMillis(cutoff.position() + 1) <= cutoff.timeMillis())) {
+                || (cutoff.position() < lastPosition
+                        && executor.getTimeMillis(cutoff.position() + 1) <= cutoff.timeMillis())) {
             report.addViolation(Promise.CUTOFFS, cutoff + " differs from the published order");
         }
     }

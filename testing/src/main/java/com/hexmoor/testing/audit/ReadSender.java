@@ -136,7 +136,9 @@ final class ReadSender implements AutoCloseable {
     /** Prefers times that the log has not passed yet. */
     private long sampleCutoffMillis() {
         long nowMillis = System.currentTimeMillis();
-        return random.nextInt(20) > 0 ? nowMillis + random.nextInt(MAX_CUTOFF_LEAD_MILLIS) : nowMillis - random.nextLong(Math.max(1, nowMillis - startMillis));
+        return random.nextInt(20) > 0
+                ? nowMillis + random.nextInt(MAX_CUTOFF_LEAD_MILLIS)
+                : nowMillis - random.nextLong(Math.max(1, nowMillis - startMillis));
     }
 
     /** Prefers recent submissions, whose accounts are the most likely to have undecided legs. */

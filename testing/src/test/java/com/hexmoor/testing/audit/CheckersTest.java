@@ -460,7 +460,8 @@ class CheckersTest {
     }
 
     private void addCutoff(long timeMillis, long position) {
-        recording.addObservation(new Observation(0, new Request.FindPosition(timeMillis), new Reply.Position(position), false));
+        recording.addObservation(
+                new Observation(0, new Request.FindPosition(timeMillis), new Reply.Position(position), false));
     }
 
     private void addTotals(BigInteger excess) {

@@ -103,7 +103,7 @@ class StalledLedgerTest {
             int balanceCount;
 
             @Override
-            public void onBalance(long token, long position, int state, long balance, long overdraftLimit) {
+            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
                 balanceCount += state == ResultStream.STATE_RETRY ? 0 : 1;
             }
         };

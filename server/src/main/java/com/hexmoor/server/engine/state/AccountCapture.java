@@ -20,7 +20,7 @@ public final class AccountCapture {
         waitingCount = queuedAccounts.size();
         queuedAccounts.forEachLong(account -> accounts.observe(
                 account,
-                (token, number, balance, overdraftLimit, state) -> {
+                (itemId, number, balance, overdraftLimit, state) -> {
                     waitingCount--;
                     visitor.visitAccount(number, balance, overdraftLimit, state);
                 },

@@ -32,7 +32,7 @@ public final class AccountHash implements BalanceObserver {
     }
 
     @Override
-    public void onBalance(long token, long account, long balance, long overdraftLimit, int state) {
+    public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
         sum += AccountTable.hashValues(account, balance, overdraftLimit, state);
         waitingCount--;
         completeIfDecided();

@@ -206,16 +206,16 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     }
 
     /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
-    public void observe(long account, BalanceObserver observer, long token) {
+    public void observe(long account, BalanceObserver observer, long itemId) {
         long slot = table.find(account);
         if (slot < 0) {
-            observer.onBalance(token, account, 0, 0, ResultStream.STATE_NOT_FOUND);
+            observer.onBalance(itemId, account, 0, 0, ResultStream.STATE_NOT_FOUND);
         } else if (getTag(account, slot) == 0) {
             observer.onBalance(
-                    token, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
+                    itemId, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
         } else {
             getOrCreateQueue(account, slot)
-                    .observe(observer, token, table.getOverdraftLimit(slot), table.getState(slot));
+                    .observe(observer, itemId, table.getOverdraftLimit(slot), table.getState(slot));
         }
     }
 

@@ -36,7 +36,7 @@ public final class BalanceReader {
     /** The reads of one message; their answers go to out. */
     public record Request(long position, ByteReader items, ResultStream out, long receivedNanos) {}
 
-    private record Balance(long token, long account, long balance, long overdraftLimit, int state) {}
+    private record Balance(long itemId, long account, long balance, long overdraftLimit, int state) {}
 
     private final int ledger;
     private final LedgerEngine engine;
@@ -68,19 +68,19 @@ public final class BalanceReader {
         }
         BalanceObserver observer = engine.getLastOperationPosition() > request.position
                 ? new LateRead(request, engine.getLastOperationPosition())
-                : (token, account, balance, overdraftLimit, state) -> {
+                : (itemId, account, balance, overdraftLimit, state) -> {
                     onAnswered(account);
-                    request.out.addBalance(token, request.position, state, balance, overdraftLimit);
+                    request.out.addBalance(itemId, request.position, state, balance, overdraftLimit);
                 };
         while (request.items.hasRemaining()) {
-            long token = request.items.readVarint();
+            long itemId = request.items.readVarint();
             long account = request.items.readVarint();
 
             if (!admitRead(account, request.receivedNanos)) {
-                request.out.addBalance(token, request.position, ResultStream.STATE_RETRY, 0, 0);
+                request.out.addBalance(itemId, request.position, ResultStream.STATE_RETRY, 0, 0);
             } else {
                 waitingCount++;
-                engine.observeAccount(account, observer, token);
+                engine.observeAccount(account, observer, itemId);
             }
         }
     }
@@ -123,12 +123,12 @@ public final class BalanceReader {
         }
 
         @Override
-        public void onBalance(long token, long account, long balance, long overdraftLimit, int state) {
+        public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
             onAnswered(account);
             if (uncorrected.isEmpty()) {
                 lateReads.add(this);
             }
-            uncorrected.add(new Balance(token, account, balance, overdraftLimit, state));
+            uncorrected.add(new Balance(itemId, account, balance, overdraftLimit, state));
         }
 
         void startCorrection() {
@@ -163,10 +163,10 @@ public final class BalanceReader {
         private void answerReads(List<Balance> balances, UndoLog undoLog) {
             for (Balance read : balances) {
                 if (undoLog.isOpenedLater(read.account)) {
-                    request.out.addBalance(read.token, request.position, ResultStream.STATE_NOT_FOUND, 0, 0);
+                    request.out.addBalance(read.itemId, request.position, ResultStream.STATE_NOT_FOUND, 0, 0);
                 } else {
                     undoLog.createVisitor((_, balance, overdraftLimit, state) -> request.out.addBalance(
-                                    read.token, request.position, state, balance, overdraftLimit))
+                                    read.itemId, request.position, state, balance, overdraftLimit))
                             .visitAccount(read.account, read.balance, read.overdraftLimit, read.state);
                 }
             }
@@ -174,7 +174,7 @@ public final class BalanceReader {
 
         private void refuseReads(List<Balance> balances) {
             for (Balance read : balances) {
-                request.out.addBalance(read.token, request.position, ResultStream.STATE_RETRY, 0, 0);
+                request.out.addBalance(read.itemId, request.position, ResultStream.STATE_RETRY, 0, 0);
             }
         }
     }
