@@ -1,4 +1,5 @@
 package com.hexmoor.server.process.net;
+import com.hexmoor.server.process.tls.TlsContexts;
 
 import com.hexmoor.client.Sockets;
 import com.hexmoor.server.config.NodeConfig;
@@ -30,7 +31,7 @@ final class OutgoingLinkHandler extends LinkHandler {
         channel.config().setRecvByteBufAllocator(Sockets.createReceiveAllocator());
         // A new attempt follows a healed partition sooner than TCP's exponential retransmission would.
         channel.config().setConnectTimeoutMillis(1500);
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()), this);
+        channel.pipeline().addLast(TlsContexts.createHandler(tls, channel), this);
         eventLoop.register(channel);
         address.whenCompleteAsync(
                 (resolved, failure) -> {

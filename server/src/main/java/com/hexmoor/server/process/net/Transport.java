@@ -197,7 +197,7 @@ public final class Transport {
                             replaced.close();
                         }
                         if (context != null) {
-                            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+                            channel.pipeline().addLast(TlsContexts.createHandler(context, channel));
                         }
                         initializer.accept(channel);
                     }

@@ -1,4 +1,7 @@
 package com.hexmoor.server.process.tls;
+import java.util.concurrent.ForkJoinPool;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.Channel;
 
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
@@ -26,6 +29,11 @@ public record TlsContexts(
     public static SslProvider selectProvider(Settings settings) {
         boolean prefersJdk = settings.getString("tls_provider", "boringssl").equals("jdk");
         return prefersJdk || !OpenSsl.isAvailable() ? SslProvider.JDK : SslProvider.OPENSSL;
+    }
+
+    /** The handler verifies certificates off its event loop, which may be the node thread: each takes milliseconds while cold. */
+    public static SslHandler createHandler(SslContext context, Channel channel) {
+        return context.newHandler(channel.alloc(), ForkJoinPool.commonPool());
     }
 
     public static TlsContexts load(ClusterFiles files, ClusterConfig cluster, NodeConfig self) throws SSLException {
