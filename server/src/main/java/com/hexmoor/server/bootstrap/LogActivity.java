@@ -14,6 +14,9 @@ final class LogActivity {
 
     private static final int MAX_UNKNOWN_MILLIS = 5000;
 
+    /** After a restart of every node, the log also stands still until the slowest ledger has recovered. */
+    private static final int RECOVERY_MILLIS = 30_000;
+
     enum State {
         UNKNOWN,
         /** The node has not become ready in the time that a start takes. */
@@ -28,6 +31,13 @@ final class LogActivity {
     /** Negative until the node has been ready. */
     private long position = -1;
 
+    private long firstPosition;
+
+    /** Returns whether the log is idle for lack of clients. A new cluster's log ends at ledgerCount at most. */
+    boolean isUnused(int ledgerCount) {
+        return position >= 0 && remainingMillis <= (firstPosition <= ledgerCount ? 0 : -RECOVERY_MILLIS);
+    }
+
     /** Takes the node's status every {@link #POLL_MILLIS}. */
     State addSample(NodeStatus status) {
         remainingMillis -= POLL_MILLIS;
@@ -37,6 +47,7 @@ final class LogActivity {
             remainingMillis = NEXT_ADVANCE_MILLIS;
         } else if (position < 0 && status.ready()) {
             position = status.position();
+            firstPosition = position;
             remainingMillis = FIRST_ADVANCE_MILLIS;
         }
         if (remainingMillis <= 0) {

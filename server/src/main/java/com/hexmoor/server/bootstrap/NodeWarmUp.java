@@ -31,30 +31,29 @@ final class NodeWarmUp {
         LayoutWarmUp.runChanges();
         // A local cluster's start is short of cores.
         if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {
-            traffic.start();
+            // In a busy cluster, only a gateway may lack real input to warm up on.
+            if (waitUntilUnused(process) || self.role() == Role.GATEWAY) {
+                traffic.start();
+            }
         }
     }
 
     private static void runTraffic(NodeProcess process) {
-        Role role = process.getSelf().role();
         try {
-            // In a busy cluster the other roles warm up on real input, while the other zones answer.
-            if (role == Role.GATEWAY || waitUntilLogIdle(process)) {
-                ScratchTraffic.runTransfers(role, REPLAY_COUNT);
-                process.log(Level.INFO, "warm_up_finished");
-            }
-        } catch (InterruptedException | RuntimeException failure) {
+            ScratchTraffic.runTransfers(process.getSelf().role(), REPLAY_COUNT);
+            process.log(Level.INFO, "warm_up_finished");
+        } catch (RuntimeException failure) {
             // No real state is involved, so the node only stays cold.
             process.log(Level.WARNING, "warm_up_failed", "cause", failure);
         }
     }
 
     /** Returns false once the log has advanced for MAX_WAIT_MILLIS. */
-    private static boolean waitUntilLogIdle(NodeProcess process) throws InterruptedException {
+    private static boolean waitUntilUnused(NodeProcess process) throws InterruptedException {
         var activity = new LogActivity();
         for (int busyMillis = 0; busyMillis < MAX_WAIT_MILLIS; ) {
             LogActivity.State state = activity.addSample(process.readNodeStatus());
-            if (state == LogActivity.State.IDLE) {
+            if (activity.isUnused(process.getCluster().ledgers().size())) {
                 return true;
             }
             busyMillis += state == LogActivity.State.ADVANCING ? LogActivity.POLL_MILLIS : 0;

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogActivityTest {
     @Test
@@ -28,6 +30,17 @@ class LogActivityTest {
     void theLogIsIdleTwoSecondsAfterItsLastAdvance() {
         assertThat(findFirstMillis(0, millis -> Math.min(millis, 7000)))
                 .isEqualTo(Map.of(UNKNOWN, 0, ADVANCING, 50, IDLE, 9000));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 200", "40, 200", "41, 30200"})
+    void onlyANewClusterIsUnusedBeforeItsLedgersCanHaveRecovered(long position, int expectedMillis) {
+        var activity = new LogActivity();
+        int millis = -LogActivity.POLL_MILLIS;
+        for (; !activity.isUnused(40); millis += LogActivity.POLL_MILLIS) {
+            activity.addSample(new NodeStatus(true, false, position, List.of(), List.of()));
+        }
+        assertThat(millis).isEqualTo(expectedMillis);
     }
 
     private static Map<LogActivity.State, Integer> findFirstMillis(int readyMillis, IntToLongFunction getPosition) {

@@ -1,7 +1,4 @@
 package com.hexmoor.server.process.tls;
-import java.util.concurrent.ForkJoinPool;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.Channel;
 
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
@@ -9,14 +6,17 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.NodeIdentity;
 import com.hexmoor.server.config.Pem;
 import com.hexmoor.server.config.Settings;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 
 /**
