@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Runs a started node's code on scratch state, and lets a gateway accept its clients. */
 final class NodeWarmUp {
@@ -19,7 +20,7 @@ final class NodeWarmUp {
 
     private NodeWarmUp() {}
 
-    static void prepareNode(NodeProcess process) throws InterruptedException {
+    static void prepareNode(NodeProcess process) {
         NodeConfig self = process.getSelf();
         Thread traffic = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> runTraffic(process));
         if (self.role() == Role.GATEWAY) {
@@ -31,10 +32,14 @@ final class NodeWarmUp {
         LayoutWarmUp.runChanges();
         // A local cluster's start is short of cores.
         if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {
-            // In a busy cluster, only a gateway may lack real input to warm up on.
-            if (waitUntilUnused(process) || self.role() == Role.GATEWAY) {
-                traffic.start();
-            }
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> runTrafficIfUnused(process));
+        }
+    }
+
+    private static void runTrafficIfUnused(NodeProcess process) {
+        // In a busy cluster, only a gateway may lack real input to warm up on.
+        if (waitUntilUnused(process) || process.getSelf().role() == Role.GATEWAY) {
+            runTraffic(process);
         }
     }
 
@@ -49,7 +54,7 @@ final class NodeWarmUp {
     }
 
     /** Returns false once the log has advanced for MAX_WAIT_MILLIS. */
-    private static boolean waitUntilUnused(NodeProcess process) throws InterruptedException {
+    private static boolean waitUntilUnused(NodeProcess process) {
         var activity = new LogActivity();
         for (int busyMillis = 0; busyMillis < MAX_WAIT_MILLIS; ) {
             LogActivity.State state = activity.addSample(process.readNodeStatus());
@@ -57,13 +62,13 @@ final class NodeWarmUp {
                 return true;
             }
             busyMillis += state == LogActivity.State.ADVANCING ? LogActivity.POLL_MILLIS : 0;
-            Thread.sleep(LogActivity.POLL_MILLIS);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LogActivity.POLL_MILLIS));
         }
         return false;
     }
 
     /** While the log advances, other gateways serve the clients; otherwise they may depend on this one. */
-    private static void holdClients(NodeProcess process, Thread traffic) throws InterruptedException {
+    private static void holdClients(NodeProcess process, Thread traffic) {
         NodeConfig self = process.getSelf();
         // Replicas that catch up take every core of their machine.
         List<NodeConfig> recovering = new ArrayList<>(process.getCluster().findActiveNodes());
@@ -86,7 +91,7 @@ final class NodeWarmUp {
                     recovering.removeLast();
                 }
             }
-            Thread.sleep(LogActivity.POLL_MILLIS);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LogActivity.POLL_MILLIS));
         }
     }
 
