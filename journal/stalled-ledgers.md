@@ -115,10 +115,14 @@ The runs below have 18 nodes and the generator on one machine, at 50,000/s. The 
 | After, eight cores, profiled | 120 s; 1 million | 102%; 95% | 1.1%; 1.5% |
 | After, eight cores | 300 s; 3 million | 100%; 64%, with a gap of 254 ms | 0.8%; 2.1% |
 | After, eight cores | 600 s; 30 million | 99%; 48%, with a gap of 482 ms | 0.2%; 0.9% |
+| **`07dafd6e`, 32 cores with other work; every check met** | 600 s; 30 million | 99%; 100%, with a gap of 191 ms | 0.4%; 0.5% |
+
+**The memory check passes because the filters are allocated at start.** With the earlier default, a third of the heap allocated as ids arrive, a stall of
+600 s on 1 million accounts grew by 7.2%, and the live heap by 11.4%. A local cluster now outgrows its filters 6.6 times sooner with random ids.
 
 **Eight cores still dip.** They had no idle time for 9 s after the return. Compiler threads took about 40%, because the return takes new branches in
 all 18 JVMs. From the fourth second on, sealing and archiving the segments that the stall had held back took about 20%. A ledger node's thread then got
-an eighth of a core. Lower priorities for those threads were not tried.
+an eighth of a core. Lower priorities for those threads were not tried. `07dafd6e` also compiles less, and did not run on eight cores.
 
 ## A stopping gateway
 

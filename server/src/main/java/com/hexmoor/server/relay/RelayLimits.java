@@ -9,7 +9,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
  * @param windowBytes the recent batches, from which a replica can join
  * @param unslicedBytes the batches that wait for the slicer
  * @param operationBytes the undecided operations that no chain names
- * @param chainLinkCount the links of undecided operations
+ * @param chainLinkCount the links of undecided operations; a small window lowers it, so that tests reach it
  * @param heldBytes the results that are ahead of the relay's position, for replicas and for other relays each
  * @param queuedBytes the output that peers have not read, for ledger nodes, gateways and other relays each; off the heap
  */
@@ -38,7 +38,7 @@ record RelayLimits(
                 (int) Math.min(heapBytes / 16, windowPositions * 32L),
                 sizingBytes / 32,
                 sizingBytes / 10,
-                sizingBytes / 5 / CHAIN_LINK_BYTES,
+                Math.min(sizingBytes / 5 / CHAIN_LINK_BYTES, 4L * windowPositions),
                 sizingBytes / 32,
                 Math.min(sizingBytes / 8, 64 << 20));
     }
