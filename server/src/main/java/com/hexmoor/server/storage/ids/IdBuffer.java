@@ -12,21 +12,31 @@ final class IdBuffer implements IdSource {
 
     /** A claim is its value, space, high, low and key. */
     private static final int CLAIM_LONGS = 5;
-    /** Shards are short enough to scan, and few enough that their ends stay in the cache. */
+    /** Shards are short enough to sort in the cache, and few enough that their ends stay in the cache. */
     static final int SHARD_ENTRY_COUNT = 1 << 15;
 
     private static final int CHUNK_ENTRY_COUNT = 1024;
+
+    /** Few lookups pass the filter, so buckets are long, and their heads take little of the cache. */
+    private static final int BUCKET_ENTRY_COUNT = 32;
 
     interface ClaimVisitor {
         void visitClaim(long domain, long high, long low, long position);
     }
 
     private static final class Shard {
-        int[] lowKeys = {};
+        // Each bucket is a list from its newest entry to its oldest. Both arrays hold 1 plus an entry's index, or 0.
+        int[] bucketHeads = {0};
+        int[] olderLinks = {};
+
         long[] claims = {};
         int count;
         /** The lowest and highest position of each chunk. */
         long[] chunkBounds = {};
+
+        int getBucket(long hash) {
+            return (int) (hash >>> IdSource.KEY_SHIFT) & (bucketHeads.length - 1);
+        }
 
         boolean hasId(int index, long space, long high, long low) {
             int offset = CLAIM_LONGS * index;
@@ -57,12 +67,14 @@ final class IdBuffer implements IdSource {
     }
 
     void add(long hash, long space, long high, long low, long position) {
-        Shard shard = shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
+        Shard shard = getShard(hash);
         int index = shard.count++;
-        if (index == shard.lowKeys.length) {
+        if (index == shard.olderLinks.length) {
             growShard(shard);
         }
-        shard.lowKeys[index] = (int) (hash >>> IdSource.KEY_SHIFT);
+        int bucket = shard.getBucket(hash);
+        shard.olderLinks[index] = shard.bucketHeads[bucket];
+        shard.bucketHeads[bucket] = index + 1;
         long[] claims = shard.claims;
         claims[CLAIM_LONGS * index] = position << IdSource.TAG_BITS | IdKey.getTag(IdKey.getDomain(space, high, low));
         claims[CLAIM_LONGS * index + 1] = space;
@@ -74,30 +86,27 @@ final class IdBuffer implements IdSource {
         entryCount++;
     }
 
-    /** Loads the memory that about count more claims will write. The caller must consume the result. */
-    long prefetchTails(int count) {
+    /** Loads the memory that claims of the first count hashes will write. The caller must consume the result. */
+    long prefetchAll(long[] hashes, int count) {
         long sum = 0;
+        for (int item = 0; item < count; item++) {
+            Shard shard = getShard(hashes[item]);
+            sum += shard.bucketHeads[shard.getBucket(hashes[item])];
+        }
         for (Shard shard : shards) {
-            int limit = Math.min(shard.lowKeys.length, shard.count + count / shards.length + 2);
+            int limit = Math.min(shard.olderLinks.length, shard.count + count / shards.length + 2);
             sum += CacheLines.load(shard.claims, CLAIM_LONGS * shard.count, CLAIM_LONGS * limit)
-                    + CacheLines.load(shard.lowKeys, shard.count, limit);
+                    + CacheLines.load(shard.olderLinks, shard.count, limit);
         }
         return sum;
     }
 
     /** Returns the position that claimed the id, or 0. */
     long findPosition(long hash, long space, long high, long low) {
-        Shard shard = shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
-        long key = hash >>> IdSource.KEY_SHIFT;
-        // Newest first, because most duplicates are prompt retries.
-        for (int limit = shard.count; limit > 0; limit -= CHUNK_ENTRY_COUNT) {
-            int start = Math.max(0, limit - CHUNK_ENTRY_COUNT);
-            if (containsValue(shard.lowKeys, start, limit, (int) key)) {
-                for (int index = start; index < limit; index++) {
-                    if (shard.lowKeys[index] == (int) key && shard.hasId(index, space, high, low)) {
-                        return shard.getPosition(index);
-                    }
-                }
+        Shard shard = getShard(hash);
+        for (int link = shard.bucketHeads[shard.getBucket(hash)]; link != 0; link = shard.olderLinks[link - 1]) {
+            if (shard.hasId(link - 1, space, high, low)) {
+                return shard.getPosition(link - 1);
             }
         }
         return 0;
@@ -170,26 +179,24 @@ final class IdBuffer implements IdSource {
     void clear() {
         for (Shard shard : shards) {
             shard.count = 0;
+            Arrays.fill(shard.bucketHeads, 0);
         }
         entryCount = 0;
         minPosition = Long.MAX_VALUE;
         maxPosition = 0;
     }
 
-    // The compiler vectorizes a minimum, but not a loop that exits early.
-    private static boolean containsValue(int[] values, int start, int limit, int value) {
-        int pattern = value ^ Integer.MIN_VALUE;
-        int minimum = Integer.MAX_VALUE;
-        for (int index = start; index < limit; index++) {
-            minimum = Math.min(minimum, values[index] ^ pattern);
-        }
-        return minimum == Integer.MIN_VALUE;
+    private Shard getShard(long hash) {
+        return shards[(int) (hash >>> IdSource.KEY_SHIFT >>> shardShift)];
     }
 
     private void growShard(Shard shard) {
-        int length = shard.lowKeys.length;
+        int length = shard.olderLinks.length;
+        if (length == 0) {
+            shard.bucketHeads = new int[Integer.highestOneBit(1 + shardCapacity / BUCKET_ENTRY_COUNT)];
+        }
         int capacity = Math.max(length + length / 4 + 4, Math.min(4 * length, shardCapacity));
-        shard.lowKeys = Arrays.copyOf(shard.lowKeys, capacity);
+        shard.olderLinks = Arrays.copyOf(shard.olderLinks, capacity);
         shard.claims = Arrays.copyOf(shard.claims, CLAIM_LONGS * capacity);
     }
 

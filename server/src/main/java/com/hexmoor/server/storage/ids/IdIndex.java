@@ -155,7 +155,7 @@ public final class IdIndex {
 
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
     public long prefetchAll(long[] hashes, int count) {
-        return buffers.getActive().prefetchTails(count) + filter.prefetchAll(hashes, count);
+        return buffers.getActive().prefetchAll(hashes, count) + filter.prefetchAll(hashes, count);
     }
 
     /**
