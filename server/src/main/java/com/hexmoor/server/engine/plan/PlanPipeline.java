@@ -25,8 +25,8 @@ public final class PlanPipeline {
 
     private static final int MIN_RING_PLANS = 4;
 
-    /** Claiming and decoding each take about as long as running, so further workers would only wait. */
-    private static final int MAX_PREPARING_WORKERS = 3;
+    /** Claiming and decoding each take less time than running, so further workers would only wait. */
+    private static final int MAX_PREPARING_WORKERS = 2;
 
     /** One input, with the work around it. */
     public interface Step {
