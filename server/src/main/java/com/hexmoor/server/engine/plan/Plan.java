@@ -16,7 +16,7 @@ import java.util.Arrays;
  * is named by its index in the plan, which is its index in the input less firstIndex.
  */
 public final class Plan extends Padded {
-    // An operation's route.
+    // An operation's route. PlanRunner computes with DIRECT and REMOTE, which must differ by 1.
     /** It commits if its checks pass. */
     static final byte DIRECT = 0;
     /** If its checks pass, it waits only for other ledgers. */

@@ -24,7 +24,11 @@ import java.util.function.Supplier;
  * </pre>
  */
 final class HistoryTail {
-    private static final int MAX_BLOCKS_PER_WRITE = 16;
+    private static final int MAX_BLOCKS_PER_WRITE = 64;
+
+    /** Above a block's size, because the slice that completes a write adds further blocks. */
+    private static final int WRITE_BYTES_PER_BLOCK = 12 << 10;
+
     private static final int MAX_MARK_INTERVAL_BYTES = 32 << 10;
 
     /** Each mark in memory lengthens the interval by this, which keeps their number near 1,500. */
@@ -97,7 +101,7 @@ final class HistoryTail {
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);
         blocks = new RecentBlocks(segmentBytes, memoryBytes);
-        writer = new SegmentWriter(store, segmentBytes);
+        writer = new SegmentWriter(store, segmentBytes, blocksPerWrite * WRITE_BYTES_PER_BLOCK);
         var blocksByFirstPosition = new TreeMap<Long, byte[]>();
         frames.forEach(frame -> restoreFrame(frame, blocksByFirstPosition));
         if (mark.position() < minPosition) {

@@ -7,31 +7,29 @@ import java.util.function.Consumer;
 
 /** Appends blocks to a segment's file and index, through a buffer. */
 final class SegmentOutput {
-    private static final int BUFFER_BYTES = 128 << 10;
-
     private final Segment segment;
+
+    private final int writeBytes;
+    private final ByteWriter buffer = new ByteWriter();
 
     private long bufferOffset;
 
-    SegmentOutput(Segment segment) {
+    /** A write ends with the block that brings it to writeBytes, which thus bounds the buffer. */
+    SegmentOutput(Segment segment, int writeBytes) {
+        this.writeBytes = writeBytes;
         this.segment = segment;
         bufferOffset = segment.index().getEndOffset();
     }
 
     /** Appends blocks. They enter the index only once they are in the file, because readers share the index. */
     void appendBlocks(List<RecordBlock.Encoded> blocks) {
-        // A buffer that outlived the call would stay at its largest size in each of a node's replicas.
-        long byteCount = blocks.stream()
-                .mapToLong(block -> ChecksummedBlock.HEADER_BYTES + block.bytes().length)
-                .sum();
-        var buffer = new ByteWriter((int) Math.min(byteCount, BUFFER_BYTES + BUFFER_BYTES / 4) + Long.BYTES);
         for (int start = 0, end = 0; start < blocks.size(); start = end) {
-            for (; end < blocks.size() && buffer.getLength() < BUFFER_BYTES; end++) {
+            for (; end < blocks.size() && buffer.getLength() < writeBytes; end++) {
                 byte[] bytes = blocks.get(end).bytes();
-                addBlock(buffer, out -> out.writeBytes(bytes, 0, bytes.length));
+                addBlock(out -> out.writeBytes(bytes, 0, bytes.length));
             }
             long endOffset = bufferOffset;
-            writeBuffer(buffer);
+            writeBuffer();
             for (RecordBlock.Encoded block : blocks.subList(start, end)) {
                 endOffset += ChecksummedBlock.HEADER_BYTES + block.bytes().length;
                 segment.index().addBlock(block.lastPosition(), endOffset);
@@ -41,20 +39,19 @@ final class SegmentOutput {
 
     /** Completes the file with its index and footer. */
     void appendFooter(SegmentRange range, boolean isDecided) {
-        var buffer = new ByteWriter();
         var footer = new SegmentFooter(range, bufferOffset, isDecided);
-        addBlock(buffer, out -> segment.index().encode(0, out));
-        addBlock(buffer, footer::encode);
-        writeBuffer(buffer);
+        addBlock(out -> segment.index().encode(0, out));
+        addBlock(footer::encode);
+        writeBuffer();
     }
 
-    private void addBlock(ByteWriter buffer, Consumer<ByteWriter> encoder) {
+    private void addBlock(Consumer<ByteWriter> encoder) {
         int offset = ChecksummedBlock.begin(buffer);
         encoder.accept(buffer);
         ChecksummedBlock.seal(buffer, offset, bufferOffset + offset);
     }
 
-    private void writeBuffer(ByteWriter buffer) {
+    private void writeBuffer() {
         try (SharedFile shared = segment.shared().retain()) {
             shared.file.write(bufferOffset, buffer.getArray(), 0, buffer.getLength());
         }

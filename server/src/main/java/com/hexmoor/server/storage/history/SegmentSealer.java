@@ -109,7 +109,7 @@ final class SegmentSealer {
             }
             SharedFile temporary = store.directory.create("rewrite.tmp");
             try (var target = new Segment(number, source.afterPosition(), temporary, new SegmentIndex())) {
-                var output = new SegmentOutput(target);
+                var output = new SegmentOutput(target, READ_BYTES);
                 output.appendFooter(footer.range(), copyBlocks(source, outcomes, output));
                 store.directory.replace(temporary, HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));
                 store.evictSegment(number);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     private final SegmentStore store;
     private final long segmentBytes;
+    private final int writeBytes;
     private long number;
     private long afterPosition;
     private long payloadBytes;
@@ -22,9 +23,10 @@ final class SegmentWriter {
     private @Nullable Segment segment;
     private @Nullable SegmentOutput output;
 
-    SegmentWriter(SegmentStore store, long segmentBytes) {
+    SegmentWriter(SegmentStore store, long segmentBytes, int writeBytes) {
         this.store = store;
         this.segmentBytes = segmentBytes;
+        this.writeBytes = writeBytes;
     }
 
     /** The state of the files after a write. */
@@ -102,7 +104,7 @@ final class SegmentWriter {
 
     private Segment activate(SharedFile shared) {
         segment = new Segment(number, afterPosition, shared, index);
-        output = new SegmentOutput(segment);
+        output = new SegmentOutput(segment, writeBytes);
         store.setActive(number, segment);
         return segment;
     }
