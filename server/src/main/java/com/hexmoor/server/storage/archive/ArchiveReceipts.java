@@ -107,6 +107,12 @@ public final class ArchiveReceipts {
         return receipt != null && receipt.isConfirmed;
     }
 
+    /** Reads the object, and returns whether it has the hash on which two nodes agreed. */
+    public boolean matchesConfirmedHash(String key) {
+        Receipt receipt = readReceipt(key);
+        return receipt != null && receipt.isConfirmed && receipt.hash.equals(hashObject(key));
+    }
+
     /** Confirms the receipt of a later uploader for an intact object whose first confirmation was lost. */
     public void renewConfirmation(String key) {
         Receipt receipt = readReceipt(key);

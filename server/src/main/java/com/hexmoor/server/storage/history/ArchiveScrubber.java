@@ -57,6 +57,10 @@ final class ArchiveScrubber {
             return context.verifyArchivedCopy(number);
         }
         String key = getKey(number);
+        // Verifying the blocks takes a request and a buffer for each MiB, which lives long enough to be promoted.
+        if (context.receipts.matchesConfirmedHash(key)) {
+            return true;
+        }
         try (Segment segment = Segment.open(ArchiveCache.openSequential(context.archive.objects, key), key, number)) {
             segment.verifyBlocks();
             context.receipts.renewConfirmation(key);

@@ -83,7 +83,7 @@ final class Backfill {
         return hasSegmentsLeft(remaining)
                 ? "segments from position " + remaining.lastPosition() + " back to "
                         + store.backfillRange.afterPosition()
-                : missingIdNames.size() + " id files left";
+                : "id files";
     }
 
     /** Returns the archived files that this replica has on local disk, or has yet to fetch. */
