@@ -55,5 +55,5 @@ the data directories, and then upgrading again, mixed two histories, and a resto
 | Each replica compares the last archived records with its own | It protects neither the tokens nor the position. |
 | A random id in the log and in the archived state | Chosen. Replicas learn it from the sequencers, and write nothing while it differs. |
 
-Old disks have the right id, so a leader also admits nothing if the archive is ahead of its log. A leader with an empty log waits for one read of
-the archive, but not beyond its failure or 10 s: otherwise an archive that is down would stop a new cluster.
+Old disks have the right id, so a leader also admits nothing if the archive is ahead of its log. A new log also waits for one read of
+the archive. That wait first ended after 10 s, so that a broken archive could not stop a new cluster; but a disaster that empties every disk is likely to cut off the archive too.

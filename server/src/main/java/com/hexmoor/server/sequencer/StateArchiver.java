@@ -38,9 +38,6 @@ public final class StateArchiver {
     /** The objects are renewed this often, since they can be damaged, or overwritten by a deposed leader. */
     private static final long VERIFY_INTERVAL_NANOS = 30_000_000_000L;
 
-    /** A leader with an empty log waits this long for an archive that does not answer. */
-    private static final long FIRST_READ_TIMEOUT_NANOS = 10_000_000_000L;
-
     private final NodeRuntime runtime;
     private final @Nullable Archive archive;
     private final BackgroundQueue queue;
@@ -58,8 +55,7 @@ public final class StateArchiver {
     private volatile long lastWrittenPosition;
 
     private boolean hasStartedFirstRead;
-    private long firstReadDeadlineNanos;
-    private boolean isLogNew;
+    private volatile boolean hasReadState;
     private long firstUploadNanos;
     private long uploadedPosition;
     private long nextPositionNanos;
@@ -112,21 +108,36 @@ public final class StateArchiver {
         Archive store = archive;
         if (store != null && !hasStartedFirstRead) {
             hasStartedFirstRead = true;
-            firstReadDeadlineNanos = runtime.getNanoTime() + FIRST_READ_TIMEOUT_NANOS;
             Runnable task = () -> {
                 try {
-                    archivedState = ArchivedState.readIfIntact(store);
+                    readState(store);
                 } catch (ArchiveException unavailable) {
                     // Each upload reads it again, and reports the failure.
                 }
             };
-            queue.execute(task, () -> firstReadDeadlineNanos = 0);
+            queue.execute(task, () -> {});
         }
     }
 
     /** Returns whether this leader must admit nothing, because its log may lack operations that were acknowledged. */
     boolean mayLogBeLost() {
-        return isArchiveAhead() || (isLogNew && runtime.getNanoTime() < firstReadDeadlineNanos);
+        return isArchiveAhead() || isAwaitingFirstRead();
+    }
+
+    /** Only the archive tells a new cluster, whose log has just the ledgers' creations, from one that has lost every disk. */
+    private boolean isAwaitingFirstRead() {
+        return archive != null
+                && !hasReadState
+                && positionAtElection
+                        <= Math.max(
+                                restoredPosition, runtime.getCluster().ledgers().size());
+    }
+
+    private @Nullable ArchivedState readState(Archive store) {
+        ArchivedState archived = ArchivedState.readIfIntact(store);
+        archivedState = archived;
+        hasReadState = true;
+        return archived;
     }
 
     private boolean isArchiveAhead() {
@@ -136,8 +147,7 @@ public final class StateArchiver {
 
     /** Must precede a new leader's first entry. It delays the first upload, which would compete with the election's backlog. */
     void onElected(SegmentLog log) {
-        isLogNew = log.getLastIndex() == 0;
-        positionAtElection = isLogNew ? restoredPosition : log.getLastPosition();
+        positionAtElection = log.getLastIndex() == 0 ? restoredPosition : log.getLastPosition();
         firstUploadNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
     }
 
@@ -160,8 +170,7 @@ public final class StateArchiver {
         long logId = committed.getLogId();
         startTask(
                 store -> {
-                    ArchivedState archived = ArchivedState.readIfIntact(store);
-                    archivedState = archived;
+                    ArchivedState archived = readState(store);
                     if (archived != null && (archived.logId() != logId || isArchiveAhead())) {
                         throw new CorruptDataException(
                                 "it holds another history of this cluster id, so nothing is uploaded;"
@@ -196,6 +205,10 @@ public final class StateArchiver {
 
     void addProblems(List<String> problems, boolean isLeader) {
         ArchivedState archived = archivedState;
+        if (isLeader && isAwaitingFirstRead()) {
+            problems.add(
+                    "A new log admits nothing until the archive has answered, because that may hold an earlier one.");
+        }
         if (isLeader && archived != null && isArchiveAhead()) {
             problems.add(
                     "The archive reaches position " + archived.position() + ", but the log ended at "

@@ -48,6 +48,8 @@ class ArchiveOwnershipTest {
             machines.get(index).setDisk(oldDisks.get(index));
         }
         archive.setCallNanos(3 * SECOND);
+        archive.setFailureProbability(areDisksEmpty ? 1 : 0);
+        cluster.context.getScheduler().schedule(15 * SECOND, () -> archive.setFailureProbability(0));
         machines.forEach(machine -> machine.start(NodeFactory::createNode));
         int callCount = cluster.workload.getCalls().size();
         cluster.submitTransfers(40);
