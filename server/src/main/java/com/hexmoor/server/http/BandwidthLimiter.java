@@ -43,9 +43,17 @@ final class BandwidthLimiter {
         this.contention = contention;
     }
 
+    /** Like {@link #chargeBytes}, but raises no rate: pages saturate the gateway before the transfers' mean latency shows it. */
+    long chargePageBytes(String owner, long byteCount) {
+        return contention.get() == ClientContention.NONE ? 0 : chargeBytes(owner, byteCount, ClientContention.HIGH);
+    }
+
     /** Charges byteCount, which is negative for a refund, and returns the time that owner's earlier bytes still need. */
-    synchronized long chargeBytes(String owner, long byteCount) {
-        ClientContention level = contention.get();
+    long chargeBytes(String owner, long byteCount) {
+        return chargeBytes(owner, byteCount, contention.get());
+    }
+
+    private synchronized long chargeBytes(String owner, long byteCount, ClientContention level) {
         if (level == ClientContention.NONE) {
             return 0;
         }

@@ -1,4 +1,5 @@
 package com.hexmoor.server.http;
+import java.util.function.LongUnaryOperator;
 
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -92,10 +93,10 @@ public final class HttpExchange {
 
     /** Reserves memory for a response of about byteCount, or throws, and completes when the bandwidth allows it. */
     CompletableFuture<?> scheduleResponse(long byteCount) {
-        return waitForBandwidth(resizeResponse(byteCount));
+        return waitForBandwidth(resizeResponse(byteCount), pageBytes -> resources.bandwidth.chargePageBytes(principal, pageBytes));
     }
 
-    private CompletableFuture<?> waitForBandwidth(long byteCount) {
+    private CompletableFuture<?> waitForBandwidth(long byteCount, LongUnaryOperator chargeBytes) {
         if (byteCount <= BufferBudget.UNRESERVED_BYTES) {
             return CompletableFuture.completedFuture(true);
         }
@@ -104,7 +105,7 @@ public final class HttpExchange {
                 .bandwidthWaits
                 .addTask(principal, due)
                 .thenRun(() -> channel.eventLoop()
-                        .schedule(() -> due.complete(true), chargeBandwidth(byteCount), TimeUnit.NANOSECONDS));
+                        .schedule(() -> due.complete(true), chargeBytes.applyAsLong(byteCount), TimeUnit.NANOSECONDS));
         return due;
     }
 
@@ -140,7 +141,7 @@ public final class HttpExchange {
         long declaredBytes = HttpUtil.getContentLength(request, 0L);
         reserveBody(declaredBytes);
         // Bodies that are read equally slowly would finish, and submit their transfers, all at once.
-        return waitForBandwidth(declaredBytes)
+        return waitForBandwidth(declaredBytes, this::chargeBandwidth)
                 .thenCompose(_ -> declaredBytes > HttpConnection.SOCKET_BUFFER_BYTES
                         ? queueBody(declaredBytes)
                         : startBody(declaredBytes));

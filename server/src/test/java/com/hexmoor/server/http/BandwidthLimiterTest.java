@@ -46,6 +46,16 @@ class BandwidthLimiterTest {
         assertThat(sendForSeconds(1)).isLessThan(2000);
     }
 
+    @Test
+    void pagesRaiseNoRate() {
+        contention = ClientContention.LOW;
+        for (int count = 0; count < 500; count++) {
+            nowNanos += limiter.chargePageBytes("busy", 10);
+        }
+
+        assertThat(nowNanos).isBetween(4_900_000_000L, 5_000_000_000L);
+    }
+
     private long sendForSeconds(int seconds) {
         long byteCount = 0;
         for (long endNanos = nowNanos + seconds * 1_000_000_000L; nowNanos < endNanos; byteCount += 10) {
