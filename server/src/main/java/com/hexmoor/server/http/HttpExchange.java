@@ -1,5 +1,4 @@
 package com.hexmoor.server.http;
-import java.util.function.LongUnaryOperator;
 
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -18,6 +17,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,8 @@ public final class HttpExchange {
 
     /** Reserves memory for a response of about byteCount, or throws, and completes when the bandwidth allows it. */
     CompletableFuture<?> scheduleResponse(long byteCount) {
-        return waitForBandwidth(resizeResponse(byteCount), pageBytes -> resources.bandwidth.chargePageBytes(principal, pageBytes));
+        return waitForBandwidth(
+                resizeResponse(byteCount), pageBytes -> resources.bandwidth.chargePageBytes(principal, pageBytes));
     }
 
     private CompletableFuture<?> waitForBandwidth(long byteCount, LongUnaryOperator chargeBytes) {

@@ -165,6 +165,7 @@ final class ClusterGenerator {
         drawSetting(gatewayLimitRandom, "gateway_grace_operations", 20, 2000);
         drawSetting(gatewayLimitRandom, "gateway_max_client_queued_bytes", 16 << 10, 256 << 10);
         drawSetting(gatewayLimitRandom, "gateway_max_buffered_bytes", 64 << 10, 1 << 20);
+        drawSetting(gatewayLimitRandom, "gateway_target_latency_millis", 1, 100);
     }
 
     /** Draws limits and timeouts so tight that they delay or refuse work even when nothing fails. */
