@@ -52,6 +52,21 @@ failover, without any warm-up code. On three eight-core machines, alternating:
 
 It warms up sooner, but hides nothing and costs a tenth of the peak for good, so it is not used.
 
+## Inlining
+
+`ReplicaBenchmark` with one worker, six runs of each row, with the rows side by side on 32 cores. The rate is the mean of the last five rounds.
+
+| Options | Optimizing compiler, CPU-seconds | Transfers/s |
+|---|---|---|
+| Default | 8.4 | 1,610,000 |
+| **`InlineSmallCode=1000`** | 7.1 | 1,600,000 |
+| **Also `FreqInlineSize=100`** | 6.0 | 1,550,000 |
+| `InlineSmallCode=700`, `FreqInlineSize=60` | 4.9 | 1,450,000 |
+
+A real node compiles much more, and gains more. On three eight-core machines the third row cut each machine's compilation from 119-144
+CPU-seconds to 53-71, and a closed loop reached 810,000/s without it and 850,000/s with it (one run each). Every node has the second row,
+and a node with one core the third.
+
 ## Start-up
 
 CPU time of one ledger node until a second after it answers HTTP, three alternating runs on a heavily loaded 32-core machine:

@@ -57,9 +57,9 @@ to three with two. Runs 1 and 2 then added a ledger. Nothing was refused in any 
 
 The warm-up shortened the gap at the first change from 73 to 42 ms, but not that second's p99. The trap limits lowered it to 54 ms.
 
-The largest peak is unexplained. It comes about 18 s after the first change in every run, and in run 2 in the second in
+The largest peak was later [traced to a status request](node-restarts.md#moving-a-replica). It comes about 18 s after the first change in every run, and in run 2 in the second in
 which the first replica retires; the other eight retirements show nothing like it. It has no gap, so it hits only some
-transfers. Run 3 rules out deoptimization. Untested suspects are a client that moves to a new, cold gateway, and the cold
+transfers. Run 3 rules out deoptimization. We wrongly suspected a client that moves to a new, cold gateway, and the cold
 replica becoming its zone's publisher.
 
 In run 2 a closed loop acknowledged 633,000/s before the growth and 1,017,000/s after it. An open loop at 700,000/s had 14%

@@ -51,4 +51,4 @@ from 1.9-2.3 s to 0.54-0.74 s for random ones (three alternating runs, CPU time 
   at under 2 MB instead of 10; they were not measured with 30 million.
 - **The copy would dominate.** It takes 2 to 4 s. Most of the time goes to executing the 20 to 40 s of traffic since the checkpoint
   in a cold JVM: the compilers use 1 to 1.6 cores throughout, and the node thread runs only half of the time. Why it idles is not
-  established; three of eight stack samples had it waking a background thread. More frequent checkpoints were not tried.
+  established; three of eight stack samples had it waking a background thread. [Restarts and cold starts](node-restarts.md) continues from here.
