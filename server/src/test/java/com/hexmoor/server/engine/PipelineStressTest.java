@@ -14,10 +14,12 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs short plans on real threads, so that most of the time is spent in handoffs. The simulator cannot interleave those. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PipelineStressTest {
     private static final int OPERATION_COUNT = 150_000;
     private static final long FUNDED_BALANCE = 1_000_000_000;

@@ -38,7 +38,7 @@ public final class ResultApplier implements ResultStream.Handler, IdCheckListene
 
     /**
      * Adds other replicas' reads and outcomes for the positions in (afterPosition, throughPosition], without advancing
-     * records or touching the history. The deferred outcomes must be stored before an id is checked.
+     * records or touching the history. The deferred outcomes must be stored before a plan runs.
      */
     public void addResults(ByteReader records, long afterPosition, long throughPosition) {
         resultsAfterPosition = afterPosition;
