@@ -30,7 +30,7 @@ Those without a figure were rejected by reasoning.
 | Ordered, 300 million transfers | p50 9.2 ms, p99 28.3 ms, none refused after the warm-up. Resident memory stayed at 3.37 GB, with 17 MB of filters and 78 intervals. 0.16% of operations had a cold check, retries included. |
 | Then two replicas rebuilt in 15 and 18 s, and all other copies stopped | All 192,705 transfers of the first second returned their first results. `verify --from` passed on the last 6.7 million positions. |
 | Random, 60 million | 200,000/s, with 1.75 to 1.89 reads for each cold check |
-| Random, a later build with 16 local check threads, on machines with up to two cores of steal time | About 167,000/s, the rest refused; 1.81 to 1.95 reads. The cause was not isolated. |
+| Random, a later build with 16 local check threads, on machines with up to two cores of steal time | About 167,000/s, the rest refused; 1.81 to 1.95 reads. The [cause](old-retries.md#random-ids-past-the-filter) was found later. |
 
 The long run was not verified as a whole: reading the order through the archive ran at 110,000 positions a second, and 174
 middle segments were deleted from the archive because its disk was too small. Its local disk did not stay level either, but
@@ -57,7 +57,7 @@ and seals and rewrites partitions. `IdIndexBenchmark DIR 100 820` on tmpfs and f
 | On local disk, retried at random | 7-12% |
 
 An old retry is evaluated and enqueued like a transfer that may commit, and then withdrawn. Checking ids a few milliseconds
-ahead of execution would spare that, and was not tried.
+ahead of execution would spare that, and was not tried. [Lookups](old-retries.md) solved it.
 
 ## What went wrong
 

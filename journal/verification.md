@@ -41,9 +41,25 @@ loop they took 7%. What remains is probing, hashing and table growth. The aim of
 quarters. A replay that keeps up with the engine would have to be parallel, and would no longer be an obviously correct
 reference.
 
+## Ids on disk
+
+That replay ran at 0.55 million operations a second, and exhausted 24 GB at 464 million. The last claim above was too broad. Whether an operation is a
+first use depends only on the earlier uses of its id, so the serial replay can take that from the log while a separate check
+confirms it. That check partitions the uses by id in a temporary file, and replays each partition with the same `ClaimTable`.
+
+| Option | Verdict |
+|---|---|
+| A sorted list of the first uses' keys, 8 B each | Rejected: duplicates and conflicts would need a second read of the whole log. |
+| A hash table in a mapped file | Rejected: a random write for each id |
+| Partitions of whole uses, about 18 B each | Chosen |
+
+On 12 million operations and a shared machine, one run each, the log was read at 2.5 million a second against 0.7, and the whole
+command took 12.8 s against 24.0. Pages now come six at a time instead of four; that was not measured alone. Through MinIO on the verifier's
+own four cores, reading limited it to 0.23 million a second.
+
 ## Starting at a checkpoint
 
-A full replay keeps every id, so its time and memory grow with the history. `verify --from` starts at archived accounts
+The time of a full replay grows with the history. `verify --from` starts at archived accounts
 instead, and must decide what to do about ids from before them.
 
 | Option | Result |
@@ -51,7 +67,7 @@ instead, and must decide what to do about ids from before them.
 | Look up every id in the replicas' index | Rejected: the index is what is being verified |
 | Read the whole earlier log for its ids | Rejected: the cost grows with the history again |
 | Trust every duplicate and conflict | Rejected: a payment wrongly taken for a duplicate would pass |
-| Keep two generations of recent ids, and read the original that an older duplicate names | Chosen. A conflict names no original, and an undetected repeat leaves no trace, so those are reported as trusted. |
+| Check the ids since the checkpoint, and read the original that an older duplicate names | Chosen. A conflict names no original, and an undetected repeat leaves no trace, so those are reported as trusted. |
 
 A trusted conflict must claim nothing. The first design claimed its id on all of its ledgers, as the full replay does where
 the id is free, which would have turned a later retry of the true original into a false mismatch.

@@ -68,11 +68,26 @@ class OldRetryTest {
     }
 
     @Test
-    void retriesThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
+    void digestsDecideRetriesThatPrecedeTheDetectionOfAnOutage() {
+        fillArchive(false);
+        archive.setFailureProbability(1);
+
+        requireResults(submitOperations(createTransfers(1000, 1200)), SECOND);
+        assertThat(audit.sendRequests(List.of(new Request.ReadTotals(Request.LATEST, Request.ALL_LEDGERS, ""))))
+                .allMatch(Reply.Totals.class::isInstance);
+
+        archive.setFailureProbability(0);
+        assertThat(countLoggedDuplicates()).isEqualTo(200);
+    }
+
+    @Test
+    void conflictsThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
         fillArchive(false);
         archive.setFailureProbability(1);
         for (int start = 1; start < 1500; start += 50) {
-            submitOperations(createTransfers(start, start + 50));
+            submitOperations(LongStream.range(start, start + 50)
+                    .mapToObj(index -> createTransfer(2 * index, 2))
+                    .toList());
             scheduler.runFor(50 * MILLISECOND);
         }
         scheduler.runFor(10 * SECOND);
@@ -124,7 +139,15 @@ class OldRetryTest {
         SimulatedMachine restarted = cluster.getMachine("ledger-usd-1");
         restarted.losePower();
         restarted.start(NodeFactory::createNode);
-        audit.waitForAgreement();
+        scheduler.runFor(3 * SECOND);
+        for (int zone = 0; zone < 3; zone++) {
+            assertThat(cluster.getMachine("ledger-usd-" + zone)
+                            .getStatus()
+                            .replicas()
+                            .getFirst()
+                            .position())
+                    .isEqualTo(calls.getLast().getLastResult().position());
+        }
 
         archive.setFailureProbability(0);
         audit.auditCluster();
