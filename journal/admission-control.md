@@ -26,6 +26,7 @@ closed loop (window 40,000, 12 s of warm-up) is below what the cluster can do, h
 The window was kept. It still misses 50 ms for the quiet member in three rows. A flood gets about 1,200,000/s, at which the
 pipeline itself takes 40 to 50 ms; a smaller window would trade that throughput for latency, and was not measured. The spread
 beside the statements is unexplained. The gateway decodes and encodes their 10,000 entries on its node thread.
+[A later design](quiet-members.md) addresses these rows.
 
 ## Steps
 
@@ -51,6 +52,10 @@ The ledgers' code changed between these builds too, so the rows do not isolate e
 - **A window for each ledger was not built.** A connection's order lets a blocked operation hold up all later ones, and an FX
   transfer that waits for EUR would fill USD's window too.
 - **Refusing an account update without a fence** let later transfers overtake it. `LedgerOutageFaultTest` caught that.
+- **A window that decays while idle never grows** for a client that retries in bursts. Seed 10238265 left 444 calls unfinished after
+  60 s. The means now advance only while operations are in flight.
+- **Refusing an id that waits for the archive without a fence** let a transfer overtake the one that funds it. A fence on the ledger
+  would let the archive stop fresh transfers, so the fence covers the refused operations' accounts and ids.
 
 ## Restarts and returns
 

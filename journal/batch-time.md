@@ -22,3 +22,9 @@ clock. A step down now also needs the median to stay low for 2 s, which is longe
 
 The restart rule supplies the first median: a sequencer hears from both peers before it votes. Each Raft message grew by
 9 bytes. With the leader's clock planted again, 8 of the first 9 cases of `SequencerClockTest` and 23 of 300 seeds fail.
+
+## Cut-offs
+
+The position of a time was answered as soon as the gateway's clock had passed it, but a later batch could still get that time: 2 of 300
+reads of the present changed when they were repeated. Waiting for a later batch never ends on an idle log, and the leader's clock binds
+no later leader. The log therefore commits an entry that only advances its time.

@@ -270,7 +270,7 @@ The range from 10200000 sequenced 12.0 million operations in 39 simulated hours.
 | 10045103 | The client's stall timeout fell between a resend and its refusal, so it reported `timeout` instead of `ledger_unavailable`. | `334e0ba`: it waits up to 250 ms for that refusal. |
 | 10012031 | The archive lost two confirmed segments for good, and snapshots that omit them then replaced all three disks. No copy was left. | None in the product, whose guarantees exclude that loss. Since `6b534fe` the simulator restores such a segment. |
 
-Two seeds miss a progress deadline, and **remain open**. Both runs keep advancing. A changed setting also shifts the
+Two seeds missed a progress deadline; [the second is fixed](admission-control.md#steps). Both runs kept advancing. A changed setting also shifts the
 random draws, so the last column supports each diagnosis without proving it.
 
 | Seed | Cause | Passes with |
