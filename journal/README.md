@@ -78,6 +78,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 |---|---|
 | [transport](transport.md) | The event loop, writes and TLS |
 | [jvm-settings](jvm-settings.md) | Heap, collector and compiler options |
+| [node-restarts](node-restarts.md) | Restarts and cold starts under load |
 | [host-layout](host-layout.md) | Choosing a layout from a list of machines |
 | [cluster-latency](cluster-latency.md) | Throughput and latency on real machines |
 | [shared-disk](shared-disk.md) | Latency on one machine |
