@@ -7,6 +7,9 @@ import java.util.zip.CRC32C;
 
 /** Names the records of a chunk. Because of the checksum, a damaged copy counts as a missing one. */
 record ChunkId(long session, long sequenceNumber, int checksum) {
+    /** A long, a varint and an int. */
+    static final int MAX_BYTES = 22;
+
     static ChunkId computeFrom(Batch.Chunk chunk) {
         var checksum = new CRC32C();
         checksum.update(chunk.bytes(), chunk.offset(), chunk.length());

@@ -103,9 +103,7 @@ public final class MessageAssembler {
                 }
                 if (!message.isFetching) {
                     message.isFetching = true;
-                    List<ChunkId> ids = message.findMissingIds();
-                    ids.forEach(id -> id.encode(out));
-                    fetchedCount += ids.size();
+                    message.findMissingIds().forEach(id -> addFetch(queue.getKey(), id));
                 }
             }
             if (out.getLength() > 1) {
@@ -113,6 +111,15 @@ public final class MessageAssembler {
             }
         }
         return deadlineNanos;
+    }
+
+    private void addFetch(Link link, ChunkId id) {
+        if (out.getLength() + ChunkId.MAX_BYTES > link.getMaxMessageBytes()) {
+            link.send(out);
+            out.truncate(1);
+        }
+        id.encode(out);
+        fetchedCount++;
     }
 
     private void onCopy(ChunkCopy copy) {
