@@ -187,12 +187,20 @@ public final class HistoryScanner {
             marksNumber = store.findSegment(position);
             marks = store.readMarks(marksNumber);
         }
-        LogCursor mark = marks.findAtOrAfter(position);
-        while (mark == null && !marks.equals(store.activeMarks)) {
-            marks = store.readMarks(++marksNumber);
-            mark = marks.findAtOrAfter(position);
+        while (true) {
+            LogCursor mark = marks.findAtOrAfter(position);
+            boolean wasActive = marks.equals(store.activeMarks);
+            if (wasActive) {
+                // A segment that has filled meanwhile has moved its marks to a file.
+                marks = store.readMarks(marksNumber);
+            }
+            if (marks.equals(store.activeMarks) || (!wasActive && mark != null)) {
+                return mark == null || mark.position() > endMark.position() ? endMark : mark;
+            }
+            if (!wasActive) {
+                marks = store.readMarks(++marksNumber);
+            }
         }
-        return mark == null || mark.position() > endMark.position() ? endMark : mark;
     }
 
     private boolean loadBlock(BlockReader target, long position) {

@@ -231,6 +231,19 @@ class HistoryArchiveTest {
         assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
     }
 
+    /** A round of tail uploads uses one scanner, and ends each object at a mark. */
+    @Test
+    void scannerFindsNearMarksAfterItsSegmentHasFilled() {
+        var replicas = new ArchivingReplicas(11, Map.of());
+        replicas.appendToAll(RECORDS_PER_SEGMENT - 4);
+        var scanner = new HistoryScanner(replicas.histories[0].store, replicas.histories[0].tail, Long.MAX_VALUE);
+        assertThat(scanner.findMark(1).position()).isLessThanOrEqualTo(10);
+
+        fill(replicas);
+
+        assertThat(scanner.findMark(11).position()).isBetween(11L, 20L);
+    }
+
     private static void fill(ArchivingReplicas replicas) {
         replicas.appendToAll(LAST_POSITION);
         replicas.runFor(30);
