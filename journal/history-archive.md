@@ -37,6 +37,35 @@ between them.
 Totals became fast because a summary now lists the blocks that open accounts, and four threads read the archive in place
 of one. The two were not measured apart. In the final run each node ended with 1.072 GB of its 3.759 GB of segments on disk.
 
+## 300 million transfers
+
+`clearing` with ordered ids at 200,000 a second and 1 million accounts, on three eight-core virtual machines in the layout of `init`: three ledger
+nodes and a standby on each. `heap_mebibytes=3000`, `id_memory_percent=1` and `history_local_bytes` of 1 GiB. MinIO was striped over two
+three-core machines. One run each.
+
+| | `b9ddf23`: one request for each MiB | `86af3ae`: one request for each segment |
+|---|---|---|
+| Length | Stopped after 175 million | 300 million |
+| Latency | Not summed up | p50 14.4 ms, p99 33.3 ms (FX 34.6), none refused; 19 of 750 two-second intervals above 50 ms |
+| History on one machine's three ledger nodes | 3.3 GiB at 330 s, **6.8 GiB** at 870 s | 3.0 to 3.3 GiB from 300 s on |
+| Their id files | Grew with it | 0.6 to 0.7 GiB |
+| Resident memory of a ledger node | Up to 1.9 GiB | **0.5 to 1.2 GiB at 600 s, 1.8 to 2.8 GiB at 1,480 s** |
+| USD serves again after a crash; from an empty disk | 5.9 s; 6.5 s, at 24 to 34 million positions | 7.6 s; 7.9 s, near 300 million |
+| USD's backfill ends, from its launch | 59 s | 66 s |
+
+In the first run each deleter waited for one range after another. After the second, the ledger nodes of two zones were rebuilt from empty disks.
+The first 200,000 transfers then returned their first results; the third zone and the standbys were paused for the first 40,000 of them.
+`verify --from` checked the last 4.6 million operations and all 160 replicas. Sizes on one of the store's two drives, doubled, give 69.5 B
+of segments for each transfer (USD 18.8), 3.2 B of summaries, 13.5 B of ids and 0.5 B of checkpoints, besides 1 GB of tails and 2.4 GB of snapshots.
+
+**Memory was not level.** It rose by about 2 MB/s from the moment at which the scrub starts.
+It was garbage: in the first run a full collection took one old generation of 1.4 GiB to under 300 MB. The scrub read archived segments in pages
+of 1 MiB, and arrays above 200 KiB are allocated in the old generation. It now streams each object and compares its hash with the receipt's. On one
+machine, with both builds side by side for 75 s, that lowered the old generation's intake by 2.9 MB/s. The long run was not repeated.
+
+The same profile showed tail buffers of tens of megabytes. A segment that filled during a round took its marks away, so all of its remaining
+records became one object.
+
 ## Planted bugs
 
 Each was compiled into the simulator, and run from seed 0.

@@ -28,6 +28,10 @@ also starts at that position's batch time, or a slow clock on the new machines w
 The fallback and the copy share one filter, which excludes the old cluster's later objects. A segment is searched for backward from the
 newest, so that the start depends on no old object.
 
+The start still copies and executes the records since the last snapshot, which are up to 67 million positions by default. In two audit runs against
+MinIO, the command took over 100 s before the cluster could start, and 38 s once each segment's records were copied by a task of their own; the
+runs had different archives. After 300 million transfers, with a small store that also served two zones' backfills, it had not got that far in 85 s.
+
 The nodes load their own state, because the command does not run on their machines.
 
 ## Common checkpoints

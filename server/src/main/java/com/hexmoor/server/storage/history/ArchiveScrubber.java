@@ -57,7 +57,7 @@ final class ArchiveScrubber {
             return context.verifyArchivedCopy(number);
         }
         String key = getKey(number);
-        // Verifying the blocks takes a request and a buffer for each MiB, which lives long enough to be promoted.
+        // Verifying the blocks takes a request and a buffer for each MiB, which is allocated in the old generation.
         if (context.receipts.matchesConfirmedHash(key)) {
             return true;
         }
