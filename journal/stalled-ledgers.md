@@ -119,6 +119,8 @@ The runs below have 18 nodes and the generator on one machine, at 50,000/s. The 
 
 **The memory check passes because the filters are allocated at start.** With the earlier default, a third of the heap allocated as ids arrive, a stall of
 600 s on 1 million accounts grew by 7.2%, and the live heap by 11.4%. A local cluster now outgrows its filters 6.6 times sooner with random ids.
+Closed loops of 60 s on 32 cores, alternately, gave 799,000, 842,000 and 1,079,000/s before, and 827,000, 869,000 and 904,000/s after. Their p99 was 51, 99
+and 52 ms before, and 112, 102 and 107 ms after. The smaller budget also means smaller id buffers and more flushes, which may be the cause; we did not confirm it.
 
 **Eight cores still dip.** They had no idle time for 9 s after the return. Compiler threads took about 40%, because the return takes new branches in
 all 18 JVMs. From the fourth second on, sealing and archiving the segments that the stall had held back took about 20%. A ledger node's thread then got
