@@ -28,7 +28,7 @@ machines were used; the last had up to 1.7 cores of steal time on one.
 | **Look the operation up on one replica before sequencing it** | Chosen. A duplicate needs no position, and a failed lookup can be refused. |
 | Look up every unordered id, always | Rejected: a round trip for each fresh transfer, and two more reads past the filter. It is done only during an outage, where the gateways' threads went from 26% to 42% busy. |
 | Release a retry's amounts when its 56-bit key matches | Rejected: after a year at the peak, one fresh id in 27,000 matches. |
-| **Digests of deleted records** | Chosen for the retries that precede the detection of an outage. At first rejected, because a large local history makes those rare. A small one does not: see below. |
+| 64-bit digests of deleted records, for the retries that precede the detection of an outage | Built in `fd50e682`, measured below, and reverted: ids must be exact. A member that predicts its position finds two contents with one digest in 2^32 tries, and replicas would then disagree. |
 
 ## Results
 
@@ -73,6 +73,7 @@ A snapshot must still copy 10 B for each unordered id, because every replica nee
 | A replica at its limit of lookups looked unreachable, so the gateway sequenced them | The status `BUSY` |
 | An FX transfer asked its ledgers in turn, on one replica each: p99 54 to 153 ms during an outage | All ledgers at once, and a second replica after 8 ms: 31 to 85 ms |
 | A frame above the queue's limit was refused before any lookup, on every attempt. On real machines that refusal's fence starved one client for 40 s. | While the archive answers, a lookup that cannot wait is skipped. |
+| On 1,000 machines, the resends after a leader's handover started lookups, and the same refusal made that a collapse of over 10 s | That change. Lookups also end after 512 consecutive new operations, and their interval grows with the nodes asked; neither was measured there. |
 | A sibling's result was applied outside the duty cycle, and a later outcome replaced it | A repeat is finished at once. |
 
 | Planted bug | Failing seeds of 200 | Scripted tests that fail |

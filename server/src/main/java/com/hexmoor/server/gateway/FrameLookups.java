@@ -26,6 +26,10 @@ final class FrameLookups {
         lookups[scannedCount++] = lookup;
     }
 
+    void removeLookup(int itemIndex) {
+        lookups[itemIndex] = null;
+    }
+
     @Nullable
     RetryLookup getLookup(int itemIndex) {
         return itemIndex < scannedCount ? lookups[itemIndex] : null;

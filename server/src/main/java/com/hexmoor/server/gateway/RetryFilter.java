@@ -124,7 +124,12 @@ final class RetryFilter {
             long nowNanos) {
         long number = frame.firstOperationNumber + frame.nextItemIndex;
         return switch (lookup.getState()) {
-            case ADMIT -> Verdict.ADMIT;
+            case ADMIT -> {
+                // The operation may yet wait for the window, and must count once.
+                frame.getOrCreateLookups().removeLookup(frame.nextItemIndex);
+                connection.retryScore.addMiss();
+                yield Verdict.ADMIT;
+            }
             case DUPLICATE -> tryAnswerDuplicate(connection, number, lookup) ? Verdict.ANSWERED : Verdict.ADMIT;
             case SEARCHING -> mayWait ? Verdict.WAIT : skipLookup(connection, frame, operation);
             case UNREADABLE -> refuseUnchecked(connection, frame, operation, lookup);

@@ -60,9 +60,6 @@ final class Replica implements ReplicaView {
     /** Null unless the cluster was restored. */
     final @Nullable RestoreLoader restore;
 
-    /** Null without an archive. */
-    private final @Nullable RecordDigests digests;
-
     private long durablePosition;
     private boolean syncing;
     private long nextSyncNanos;
@@ -144,15 +141,6 @@ final class Replica implements ReplicaView {
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(
                 runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
-        digests = archive == null
-                ? null
-                : new RecordDigests(
-                        runtime,
-                        directory.getDirectory(ReplicaPart.IDS),
-                        (double) memory.getTotalBytes() / runtime.getMemoryBytes(),
-                        history,
-                        idIndex,
-                        engine.getIdCheckListener());
         backups = archive == null
                 ? null
                 : new BackupUploader(
@@ -199,9 +187,6 @@ final class Replica implements ReplicaView {
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));
         deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
-        if (digests != null) {
-            deadline = Math.min(deadline, digests.doWork(nowNanos));
-        }
         snapshotServer.doWork(nowNanos);
         if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
@@ -230,9 +215,6 @@ final class Replica implements ReplicaView {
         }
         if (backups != null) {
             backups.close();
-        }
-        if (digests != null) {
-            digests.close();
         }
         snapshotServer.close();
         history.close();

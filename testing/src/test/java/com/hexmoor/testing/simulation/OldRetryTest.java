@@ -68,26 +68,11 @@ class OldRetryTest {
     }
 
     @Test
-    void digestsDecideRetriesThatPrecedeTheDetectionOfAnOutage() {
-        fillArchive(false);
-        archive.setFailureProbability(1);
-
-        requireResults(submitOperations(createTransfers(1000, 1200)), SECOND);
-        assertThat(audit.sendRequests(List.of(new Request.ReadTotals(Request.LATEST, Request.ALL_LEDGERS, ""))))
-                .allMatch(Reply.Totals.class::isInstance);
-
-        archive.setFailureProbability(0);
-        assertThat(countLoggedDuplicates()).isEqualTo(200);
-    }
-
-    @Test
-    void conflictsThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
+    void retriesThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
         fillArchive(false);
         archive.setFailureProbability(1);
         for (int start = 1; start < 1500; start += 50) {
-            submitOperations(LongStream.range(start, start + 50)
-                    .mapToObj(index -> createTransfer(2 * index, 2))
-                    .toList());
+            submitOperations(createTransfers(start, start + 50));
             scheduler.runFor(50 * MILLISECOND);
         }
         scheduler.runFor(10 * SECOND);
@@ -165,6 +150,19 @@ class OldRetryTest {
             requireResults(submitOperations(createTransfers(start, start + 100)), SECOND);
         }
         assertThat(countLoggedDuplicates()).isEqualTo(hasOrderedIds ? 1 : 301);
+    }
+
+    @Test
+    void lookupsEndSoonAfterTheLastOldRetry() {
+        fillArchive(false);
+        requireResults(submitOperations(createTransfers(1, 600)), SECOND);
+        scheduler.runFor(SECOND);
+        for (int round = 0; round < 12; round++) {
+            requireResults(submitFresh(100), SECOND);
+        }
+
+        assertThat(cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total"))
+                .isEqualTo(600);
     }
 
     private long countLoggedDuplicates() {

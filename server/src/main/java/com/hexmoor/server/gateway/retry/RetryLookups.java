@@ -21,6 +21,7 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RetryProtocol;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ import java.util.function.IntFunction;
  */
 public final class RetryLookups {
     private static final long SEND_INTERVAL_NANOS = 1_000_000;
+
+    /** A packet to another machine, and its reply, each cost about half of this in CPU time. */
+    private static final long SEND_INTERVAL_NANOS_PER_NODE = 200_000;
+
     private static final long CHECK_INTERVAL_NANOS = 3_000_000;
     private static final long STATUS_INTERVAL_NANOS = 20_000_000;
     private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
@@ -85,6 +90,7 @@ public final class RetryLookups {
     private final List<Ledger> ledgers = new ArrayList<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private final RetryUsage totalUsage = new RetryUsage();
+    private final BitSet askedNodes = new BitSet();
     private final ByteWriter out = new ByteWriter();
     private final int[] selectedLedgers = new int[Operation.MAX_PARTICIPANTS];
     private boolean hasArchivedIds;
@@ -216,8 +222,10 @@ public final class RetryLookups {
             overdue.forEach(request -> askNextReplica(request, nowNanos));
         }
         if (hasUnsent && nowNanos >= nextSendNanos) {
-            nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
+            askedNodes.clear();
             sendQueuedLookups(nowNanos);
+            nextSendNanos =
+                    nowNanos + Math.max(SEND_INTERVAL_NANOS, SEND_INTERVAL_NANOS_PER_NODE * askedNodes.cardinality());
         }
         return hasUnsent ? nextSendNanos : requests.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
     }
@@ -305,6 +313,7 @@ public final class RetryLookups {
                     request.replicaIndex == 0 && request.replicas.size() > 1 && isArchiveStalled(request.ledger)
                             ? nowNanos + HEDGE_DELAY_NANOS
                             : Long.MAX_VALUE;
+            askedNodes.set(link.getPeer());
             MessageFragments.sendMessage(link, out);
         }
     }

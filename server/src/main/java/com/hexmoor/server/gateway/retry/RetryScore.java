@@ -11,10 +11,21 @@ public final class RetryScore {
     /** The results of sequenced operations come much later than their admissions. */
     private static final int MAX_SCORE = 65_536;
 
+    /** Ends the lookups soon after the resends that follow a failover. */
+    private static final int MAX_MISS_COUNT = 512;
+
     private int score;
+    private int missCount;
 
     public void addOldRetry() {
+        missCount = 0;
         score = Math.min(MAX_SCORE, score + RETRY_WEIGHT);
+    }
+
+    /** Counts a lookup that found no duplicate. */
+    public void addMiss() {
+        missCount = Math.min(MAX_MISS_COUNT, missCount + 1);
+        score = missCount == MAX_MISS_COUNT ? 0 : score;
     }
 
     public void addAdmissions(int operationCount) {

@@ -44,9 +44,6 @@ final class ColdCheck {
     /** Whether its result has been reported, possibly while a task still runs it. Only the node thread uses it. */
     boolean isDelivered;
 
-    /** The archived record that it waits for, or 0. Only the node thread uses it. */
-    long archivedCandidate;
-
     /** Whether the buffers must be searched if the files lack the key. */
     boolean hasSkippedBuffers;
 

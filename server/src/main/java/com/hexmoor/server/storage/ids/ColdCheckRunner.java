@@ -82,7 +82,6 @@ final class ColdCheckRunner {
         }
         boolean needsArchive = needsArchive(check);
         check.isSlow |= needsArchive || check.hasFailed;
-        check.archivedCandidate = needsArchive && check.state == ColdCheck.State.MATCH ? check.getOldestCandidate() : 0;
         if (needsArchive && check.lookup != null) {
             check.lookup.onArchiveNeeded(check.state == ColdCheck.State.MATCH);
         }

@@ -121,13 +121,6 @@ final class ColdChecks {
         return streamSlowChecks().mapToLong(check -> check.position);
     }
 
-    List<ArchivedMatch> listArchivedMatches(long maxStartNanos) {
-        return streamSlowChecks()
-                .filter(check -> check.archivedCandidate != 0 && check.startNanos <= maxStartNanos)
-                .map(check -> new ArchivedMatch(check.position, check.payload, check.archivedCandidate))
-                .toList();
-    }
-
     /** Reports the slow checks whose results are in originalsByPosition; an empty one means that the id is fresh. */
     void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
         for (ColdCheck check : streamSlowChecks().toList()) {

@@ -117,7 +117,7 @@ final class IdDirectory {
         }
     }
 
-    /** Deletes the files that are not live, digests or accepted by isKept, and returns the accepted ones. */
+    /** Deletes the files that are neither live nor accepted by isKept, and returns the accepted ones. */
     List<String> deleteUnknownFiles(Predicate<String> isKept) {
         retainFiles(List.copyOf(liveFiles));
         confirmedNames = lastManifestNames;
@@ -125,7 +125,7 @@ final class IdDirectory {
         for (String name : disk.list(path)) {
             if (isKept.test(name)) {
                 keptNames.add(name);
-            } else if (!retainedNames.contains(name) && !name.endsWith(DigestFile.SUFFIX)) {
+            } else if (!retainedNames.contains(name)) {
                 disk.delete(getPath(name));
             }
         }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -229,17 +228,7 @@ public final class IdIndex {
                 .toArray();
     }
 
-    /** Returns those of such operations that started by maxStartNanos and lack only a record. */
-    public List<ArchivedMatch> listArchivedMatches(long maxStartNanos) {
-        return checks.listArchivedMatches(maxStartNanos);
-    }
-
-    /** Returns a thread-safe, slow test for the domains that are not almost all ordered, or null if there are none. */
-    public @Nullable LongPredicate findUnorderedDomains() {
-        return partitions.findUnorderedDomains();
-    }
-
-    /** Reports slow checks by results from elsewhere, in which an empty original means a fresh id. */
+    /** Reports such operations by results from another replica, in which an empty original means a fresh id. */
     public void completeChecks(Map<Long, Optional<IdRecords.Original>> originalsByPosition, IdCheckListener listener) {
         checks.startAdded(runtime.getNanoTime());
         checks.completeChecks(originalsByPosition, listener);

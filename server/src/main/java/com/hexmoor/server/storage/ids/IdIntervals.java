@@ -120,14 +120,6 @@ public final class IdIntervals {
         return idCount;
     }
 
-    long countIds(long domain) {
-        long count = 0;
-        for (int offset = 0; offset < fields.length; offset += INTERVAL_LONGS) {
-            count += fields[offset] == domain ? fields[offset + 5] : 0;
-        }
-        return count;
-    }
-
     int getCount() {
         return fields.length / INTERVAL_LONGS;
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,13 +85,6 @@ final class IdPartitions {
 
     IdIntervals getLocalIntervals() {
         return localIntervals;
-    }
-
-    @Nullable
-    LongPredicate findUnorderedDomains() {
-        IdIntervals unordered = localIntervals;
-        IdIntervals ordered = catalog.intervals();
-        return unordered.getCount() == 0 ? null : domain -> 8 * unordered.countIds(domain) >= ordered.countIds(domain);
     }
 
     boolean isSealing() {

@@ -70,14 +70,6 @@ record SealedName(String text) implements Comparable<SealedName> {
         return order == 0 ? text.compareTo(other.text) : order;
     }
 
-    static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK lacks SHA-256", exception);
-        }
-    }
-
     private static String hashContent(IdLayout.PageReader reader, long size) {
         byte[] bytes = new byte[(int) Math.min(size, READ_BYTES)];
         return hashPieces(consumer -> {
@@ -90,7 +82,12 @@ record SealedName(String text) implements Comparable<SealedName> {
     }
 
     private static String hashPieces(Consumer<Archive.PieceConsumer> source) {
-        MessageDigest digest = createDigest();
+        MessageDigest digest;
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JDK lacks SHA-256", exception);
+        }
         source.accept((_, piece, length) -> digest.update(piece, 0, length));
         return HexFormat.of().formatHex(digest.digest(), 0, HASH_BYTES);
     }
