@@ -63,6 +63,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [admission-control](admission-control.md) | Throughput and fairness under overload |
+| [quiet-members](quiet-members.md) | The latency of one member beside the load of another |
 | [gateway-ticks](gateway-ticks.md) | How long a gateway coalesces messages |
 | [gateway-shares](gateway-shares.md) | Sharing connections, buffers and threads by principal |
 | [many-connections](many-connections.md) | Thousands of connections and unbatched reads |

@@ -48,6 +48,12 @@ probable cause is that it then sequences what its clients have already resent. T
 `bin/scenario slow-gateway --rate 50000` on one shared machine gave 111 ms for the pause and 117 ms for the delay, and at
 most 20 ms in all other seconds. 4,000 simulator seeds contained 121 moves, and none broke the order or gave a second result.
 
+## Noise
+
+One probe decided each comparison. With three equal fake gateways whose probes take a random 50 ms on average, a client moved 125 times
+in two minutes, and each move resends its calls. Where probes usually take over 40% of the threshold, a candidate must now win four
+comparisons in a row, unless the present gateway is silent. That leaves at most two moves. It has not run on real machines.
+
 ## Cost
 
 More results have `duplicate` set although the caller submitted once. Commands print such counts, so they use a threshold of 1 s.

@@ -15,10 +15,13 @@ final class GatewayComparison {
     final GatewayConnection candidate;
     private final GatewayConnection current;
     private final int marginTicks;
+    private int remainingWinCount;
     private long currentProbeId;
     private int currentTicks;
 
-    GatewayComparison(GatewayConnection current, GatewayConnection candidate, int marginTicks) {
+    /** The candidate must be faster in requiredWinCount consecutive probes, unless current is silent. */
+    GatewayComparison(GatewayConnection current, GatewayConnection candidate, int marginTicks, int requiredWinCount) {
+        remainingWinCount = requiredWinCount;
         this.current = current;
         this.candidate = candidate;
         this.marginTicks = marginTicks;
@@ -45,7 +48,13 @@ final class GatewayComparison {
         currentTicks += hasCurrentSucceeded ? 0 : 1;
         int candidateTicks = candidate.getProbeTicks();
         if (currentTicks >= 2 * candidateTicks + marginTicks) {
-            return Verdict.CANDIDATE_FASTER;
+            if (--remainingWinCount == 0 || current.getSilentTicks() > currentTicks + marginTicks) {
+                return Verdict.CANDIDATE_FASTER;
+            }
+            currentProbeId = 0;
+            currentTicks = 0;
+            startIfReady();
+            return Verdict.PENDING;
         }
         if (candidateTicks >= 2 * currentTicks + marginTicks) {
             return Verdict.CANDIDATE_WORSE;

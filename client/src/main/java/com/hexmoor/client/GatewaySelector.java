@@ -24,6 +24,11 @@ final class GatewaySelector {
     /** A candidate may be down too, so another joins after this time. */
     private static final int HEDGE_TICKS = 3;
 
+    /** Where probes usually take over this share of the threshold, chance alone often decides a single comparison. */
+    private static final double NOISY_THRESHOLD_SHARE = 0.4;
+
+    private static final int NOISY_WIN_COUNT = 4;
+    private static final int PROBE_HISTORY_COUNT = 16;
     private static final int MAX_CANDIDATES = 3;
     private static final int COMPARISON_TIMEOUT_TICKS = 2 * TICKS_PER_SECOND;
     private static final int MIN_BACKOFF_TICKS = TICKS_PER_SECOND / 4;
@@ -48,6 +53,7 @@ final class GatewaySelector {
     private long sentBytes;
     private long probeTick;
     private long probeSentBytes;
+    private double meanProbeTicks;
     private boolean isBusy;
     private long fastTick;
     private long comparisonTick;
@@ -146,6 +152,9 @@ final class GatewaySelector {
         if (tick - probeTick >= (wasFast ? getToleranceTicks() : thresholdTicks)) {
             probeTick = tick;
             probeSentBytes = sentBytes;
+            // Clamped, so that one pause does not delay the next move.
+            meanProbeTicks +=
+                    (Math.min(current.getProbeTicks(), 2 * thresholdTicks) - meanProbeTicks) / PROBE_HISTORY_COUNT;
             current.sendProbe();
         }
     }
@@ -179,7 +188,8 @@ final class GatewaySelector {
             lastCandidate = (lastCandidate + 1) % gatewayCount.getAsInt();
         } while (lastCandidate == current.gateway);
         remainingCandidateCount--;
-        comparisons.add(new GatewayComparison(current, connect.apply(lastCandidate), thresholdTicks));
+        int winCount = meanProbeTicks > NOISY_THRESHOLD_SHARE * thresholdTicks ? NOISY_WIN_COUNT : 1;
+        comparisons.add(new GatewayComparison(current, connect.apply(lastCandidate), thresholdTicks, winCount));
     }
 
     private @Nullable GatewayConnection advanceComparisons(GatewayConnection current) {

@@ -13,6 +13,7 @@ import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +111,17 @@ class ClientSessionTest implements ResultListener {
                 .hasSizeBetween(2, 7)
                 .filteredOn(link -> !link.receivedIds.isEmpty())
                 .containsExactly(first);
+    }
+
+    @Test
+    void randomProbeDelaysCauseNoMoveButALastingDifferenceDoes() {
+        timeoutMillis = 600_000;
+        connect(3, true);
+        var random = new SplittableRandom(1);
+        runWithRandomDelays(5, -1, random);
+
+        assertThat(runWithRandomDelays(120, -1, random)).isLessThanOrEqualTo(2);
+        assertThat(runWithRandomDelays(3, findCurrentLink().gateway, random)).isPositive();
     }
 
     @Test
@@ -498,6 +510,44 @@ class ClientSessionTest implements ResultListener {
             advanceTime(GatewayConnector.TICK_MILLIS, false);
             answerLinks(silentGateways);
         }
+    }
+
+    /** Answers probes after 50 ms on average, and those of slowGateway after 300 ms. Returns the number of moves. */
+    private int runWithRandomDelays(int seconds, int slowGateway, SplittableRandom random) {
+        int moveCount = 0;
+        FakeGateways.Link previous = null;
+        Map<Long, Integer> dueTicksByProbeId = new TreeMap<>();
+        for (int tick = 0; tick < seconds * 1000 / GatewayConnector.TICK_MILLIS; tick++) {
+            runTraffic(GatewayConnector.TICK_MILLIS, 0, 1, 2);
+            FakeGateways.Link current = findCurrentLink();
+            moveCount += previous == null || current.equals(previous) ? 0 : 1;
+            previous = current;
+            LongStream.rangeClosed(lastId - 49, lastId).forEach(current::sendCommit);
+            for (FakeGateways.Link link : List.copyOf(gateways.links)) {
+                if (!link.isWelcomed) {
+                    link.sendWelcome();
+                }
+                if (link.gateway == slowGateway) {
+                    link.answerOnePing();
+                    for (var probe : List.copyOf(link.probes)) {
+                        dueTicksByProbeId.putIfAbsent(probe.requestId(), tick + 300 / GatewayConnector.TICK_MILLIS);
+                        if (dueTicksByProbeId.get(probe.requestId()) <= tick) {
+                            link.answerOneProbe();
+                        }
+                    }
+                } else if (random.nextInt(3) == 0) {
+                    link.answerControlFrames();
+                }
+            }
+        }
+        return moveCount;
+    }
+
+    private FakeGateways.Link findCurrentLink() {
+        return gateways.links.stream()
+                .filter(link -> !link.receivedIds.isEmpty())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
     }
 
     private void answerLinks(Integer... silentGateways) {

@@ -103,8 +103,12 @@ final class FakeGateways implements GatewayTransport {
 
         void answerProbes() {
             while (!probes.isEmpty()) {
-                sendFrame(new ReplyFrame(probes.remove(0).requestId(), new Reply.Position(0))::encode);
+                answerOneProbe();
             }
+        }
+
+        void answerOneProbe() {
+            sendFrame(new ReplyFrame(probes.remove(0).requestId(), new Reply.Position(0))::encode);
         }
 
         void answerControlFrames() {
