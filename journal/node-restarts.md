@@ -42,9 +42,9 @@ Restarting one role at a time gave these worst seconds:
 | A relay, a follower or a gateway stops | 68; 29; 39 |
 | A zone with the leader stops | 71, 76, 106 |
 | Its replicas catch up | At most 43 |
-| **A client moves to a cold gateway** | 79 to 301, seven times |
+| **A client moves to a cold gateway** | 79, 110, 141, 191, 193 |
 
-Clients return 7 to 70 s after a gateway's start, so those seconds first seemed to belong to whatever else was happening. One fell
+Clients return up to 70 s after a gateway's start, so those seconds first seemed to belong to whatever else was happening. One fell
 between a relay's stop and its start, and we spent a run on the relay. A gateway also stays cold for as long as it has no clients.
 
 Other roles warm up on real input while the other zones answer, but nothing hides a gateway. It now runs scratch traffic before it binds
@@ -67,6 +67,10 @@ was too short with 30 million accounts, and gave a second of 120 ms.
 
 We did not attribute the three seconds of the second run. No node thread was saturated in them, and that run lacked the probe below.
 
+`bin/scenario rolling-restart --accounts 3000000` ran twice on one 32-core virtual machine, and both runs verified. With its cores
+available, the worst second had 64 ms and nothing was refused. While its host withheld 1,100 CPU-seconds in 148 s, against 21 in the other
+run, about 4% were refused: the restarted zone shares the cores of those that serve.
+
 ### Stalls of the machine
 
 After a ledger process was killed, every second second had a p99 of 100 to 280 ms for 10 s. We suspected the two timers of that
@@ -80,7 +84,7 @@ The [slow second near a retirement](replicated-layout.md#growing-from-three-mach
 (220 and 287 ms) it came 2 to 3 s before the retirement, when `ledger move` printed its first progress report. That is a status
 request, for which a gateway connects to every node, and a gateway without I/O threads verified all their certificates on its node
 thread, in cold code. A first status request with no move gave 88 and 65 ms on two gateways, and a repeated one 34 ms. Verification now
-runs on other threads.
+runs on other threads; its gain has not been measured.
 
 ## Cold starts
 
