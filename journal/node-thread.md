@@ -57,6 +57,23 @@ every id that passes the filter, which took 8% of claiming in the first profile 
 History writes of 64 blocks instead of 16, from a reused buffer, cut the writer's CPU time for 12 million transfers on a disk from
 1.90, 1.92 and 1.82 s to 1.43, 1.33 and 1.43 s. The two builds ran at the same time on a busy machine.
 
+### Whole runs
+
+`609dc91` and `793f374` ran alternately on the 32-core machine. Its host withheld CPU time in the first run of each, and in the
+second of `609dc91`. The later commit also has other changes to the id index.
+
+| Measure | Before | After |
+|---|---|---|
+| `ReplicaBenchmark DIRECTORY 1 clearing 40 30000000 4000 12`, millions/s | 1.13, 1.28, 2.24 | 1.35, 2.89, 2.65 |
+| The same with 3 workers | 1.31, 3.24, 3.38 | 1.51, 3.57, 3.50 |
+| `GraphBenchmark`, ms for 10,000 transfers: spread over accounts | 0.83, 0.84, 0.86 | 1.58, 0.99, 1.07 |
+| One funded pair | 0.65, 0.63, 0.63 | 1.27, 0.77, 0.85 |
+| One nearly empty pair | 1.69, 1.68, 1.77 | 2.93, 1.86, 1.93 |
+| `IdIndexBenchmark DIRECTORY 30 820`, ns of CPU an id | 335, 331, 350 | 484, 337, 343 |
+
+With prompt answers and no pauses, three workers gain only 4% to 10%. **Scheduling alone became 9% to 35% slower**, probably because its
+accounts stay in the cache, so that it pays for stale tags and saves no miss. The id buffers' buckets show no gain here.
+
 ### In a cluster
 
 Three replicas of USD ran different builds on one eight-core machine, at 360,000 to 420,000 of their transfers a second. Figures are
@@ -98,7 +115,7 @@ These are single comparisons in one process, in ns an operation. Only the figure
 
 ## What remains
 
-- The node thread spends about 21% on finding accounts, 37% on checking and recording, 16% on results and 6% on parsing. Halving it needs
+- The node thread spends about 21% on finding accounts, 39% on checking and recording, 16% on results and 6% on parsing. Halving it needs
   accounts sharded over threads again, with the proofs that [stages replaced](worker-threads.md#stages-instead-of-shards).
 - With over 16,384 undecided operations, older legs get queue entries, and the market makers' transfers leave the short loops. That and the
   search for those legs took 17% of a saturated thread.
