@@ -89,33 +89,19 @@ class InitCommandTest {
                 .allSatisfy((_, zones) -> assertThat(zones).hasSize(1));
     }
 
-    @Test
-    void givesSmallHostsOnlyTheQuietLedgers() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"108, 24", "135, 30"})
+    void givesSmallHostsOnlyTheQuietLedgers(int smallCount, int largeCount) throws IOException {
         runInit(
-                        IntStream.range(0, 132)
-                                .mapToObj(
-                                        index -> index < 108 ? "small" + index + "\n" : "large" + index + " cores=8\n")
+                        IntStream.range(0, smallCount + largeCount)
+                                .mapToObj(index ->
+                                        index < smallCount ? "small" + index + "\n" : "large" + index + " cores=8\n")
                                 .collect(Collectors.joining()),
                         40)
                 .assertSucceeded();
         assertThat(readCluster().nodes())
                 .filteredOn(node -> node.host().startsWith("small"))
-                .hasSize(108)
-                .allSatisfy(node -> assertThat(node.ledgers()).isNotEmpty().doesNotContain(0, 1));
-    }
-
-    @Test
-    void keepsBusyLedgersAndRelaysOffSmallHostsThatOutnumberTheLedgers() throws IOException {
-        runInit(
-                        IntStream.range(0, 165)
-                                .mapToObj(
-                                        index -> index < 135 ? "small" + index + "\n" : "large" + index + " cores=8\n")
-                                .collect(Collectors.joining()),
-                        40)
-                .assertSucceeded();
-        assertThat(readCluster().nodes())
-                .filteredOn(node -> node.host().startsWith("small"))
-                .hasSize(135)
+                .hasSize(smallCount)
                 .allSatisfy(node -> assertThat(node.ledgers()).isNotEmpty().doesNotContain(0, 1));
     }
 

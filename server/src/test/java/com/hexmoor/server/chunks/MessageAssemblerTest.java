@@ -83,6 +83,22 @@ class MessageAssemblerTest {
     }
 
     @Test
+    void aFetchOfManyChunksIsSplitAtTheMessageLimit() {
+        channel.toSender.maxMessageBytes = 100;
+        for (int number = 1; number <= 50; number++) {
+            channel.sendBatch(channel.cacheCopy(number));
+        }
+        channel.deliverSenderMessages();
+
+        channel.assembler.doWork(channel.runtime.getNanoTime() + FETCH_DELAY_NANOS);
+
+        assertThat(channel.toSender.messages).allMatch(message -> message.length <= 100);
+        channel.fetchAfter(0);
+        channel.deliverSenderMessages();
+        assertThat(channel.deliveredMessages).hasSize(50);
+    }
+
+    @Test
     void anUnavailableChunkClosesTheLinkAndDropsTheMessagesAfterIt() {
         channel.sendBatch(copy);
         channel.sendBatch();

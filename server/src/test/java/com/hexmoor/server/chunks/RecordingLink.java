@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** A link that keeps the sent messages until the test takes them. */
 final class RecordingLink implements Link {
     final ArrayDeque<byte[]> messages = new ArrayDeque<>();
+    int maxMessageBytes = MAX_MESSAGE_BYTES;
 
     private final int peer;
     private boolean isOpen = true;
@@ -30,6 +31,11 @@ final class RecordingLink implements Link {
         if (isOpen) {
             messages.add(Arrays.copyOfRange(bytes, offset, offset + length));
         }
+    }
+
+    @Override
+    public int getMaxMessageBytes() {
+        return maxMessageBytes;
     }
 
     @Override

@@ -17,6 +17,7 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.process.disk.DataDirectory;
+import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -29,13 +30,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The files of a small cluster that crashed with undecided transfers in its checkpoints: cluster.toml, each node's data
- * directory, and the published order that they must yield.
+ * directory, the archive, and the published order that they must yield.
  */
 record FormatFixture(Path directory) {
     static final int UNDECIDED_COUNT = 5;
@@ -45,12 +47,17 @@ record FormatFixture(Path directory) {
     private static final long SEED = 1;
     private static final long TIMEOUT_NANOS = 60 * SECOND;
 
-    /** Small enough for several log segments, history segments, id runs and checkpoint increments. */
+    /** Small enough for several log segments, history segments, id runs, sealed partitions and checkpoint increments. */
     private static final Settings SETTINGS = new Settings(Map.of(
             "log_segment_bytes", "4096",
             "history_segment_bytes", "4096",
             "id_buffer_entries", "64",
-            "checkpoint_interval_millis", "400"));
+            "checkpoint_interval_millis", "400",
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "history_local_bytes", "4096",
+            "id_partition_positions", "128",
+            "common_checkpoint_positions", "256"));
 
     /** Runs the current code to write a new fixture. */
     void writeFiles() throws IOException {
@@ -90,6 +97,11 @@ record FormatFixture(Path directory) {
                 machine.getDisk().listPaths().forEach(path -> copyFile(path, machine.getDisk(), target));
             }
         }
+        for (var object : context.getCluster().getArchive().getObjects().entrySet()) {
+            Path file = getArchiveDirectory().resolve(object.getKey());
+            Files.createDirectories(file.getParent());
+            Files.write(file, object.getValue());
+        }
         ClusterToml.write(
                 directory.resolve("cluster.toml"), context.getCluster().getConfig());
         Files.writeString(getOrderFile(), formatOrder(recoverOrder()));
@@ -105,22 +117,47 @@ record FormatFixture(Path directory) {
                 throw new IOException("the fixture lacks " + root);
             }
             // A DataDirectory would upgrade the fixture's marker file.
-            try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
-                for (Path file : files.filter(path -> !path.toString().endsWith(".lock"))
-                        .sorted()
-                        .toList()) {
-                    try (DiskFile target =
-                            machine.getDisk().open(root.relativize(file).toString())) {
-                        byte[] bytes = Files.readAllBytes(file);
-                        target.write(0, bytes, 0, bytes.length);
-                        target.sync();
-                    }
-                    machine.getDisk()
-                            .syncDirectory(root.relativize(file.getParent()).toString());
+            readFiles(root).forEach((path, bytes) -> {
+                try (DiskFile target = machine.getDisk().open(path)) {
+                    target.write(0, bytes, 0, bytes.length);
+                    target.sync();
                 }
-            }
+                machine.getDisk().syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+            });
+        }
+        // Version 1 had no archive.
+        if (Files.isDirectory(getArchiveDirectory())) {
+            context.getCluster().getArchive().getObjects().putAll(readFiles(getArchiveDirectory()));
         }
         return context;
+    }
+
+    /** Restores a new cluster from the fixture's archive alone, and returns its published order. */
+    List<LogEntry> restoreOrder() throws IOException {
+        SimulatedCluster old = loadCluster().getCluster();
+        var backup = new ClusterBackup(old.getArchive());
+        ClusterConfig config = old.getConfig();
+        SimulationContext context = createContext(config.withSettings(
+                config.settings().withOverrides(Map.of("restored_position", Long.toString(backup.getPosition())))));
+        backup.copyImages(context.getCluster().getArchive(), 1 << 20, "file:/old", config.clusterId());
+        context.getCluster().setRestoreSource(old.getArchive());
+        return startAndReadOrder(context);
+    }
+
+    private Path getArchiveDirectory() {
+        return directory.resolve("archive");
+    }
+
+    /** Returns the files below root, except locks, by relative path. */
+    private static Map<String, byte[]> readFiles(Path root) throws IOException {
+        Map<String, byte[]> contents = new TreeMap<>();
+        try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
+            for (Path file :
+                    files.filter(path -> !path.toString().endsWith(".lock")).toList()) {
+                contents.put(root.relativize(file).toString(), Files.readAllBytes(file));
+            }
+        }
+        return contents;
     }
 
     Path getOrderFile() {
@@ -129,7 +166,10 @@ record FormatFixture(Path directory) {
 
     /** Starts a cluster on the fixture's files, and returns its published order. */
     List<LogEntry> recoverOrder() throws IOException {
-        SimulationContext context = loadCluster();
+        return startAndReadOrder(loadCluster());
+    }
+
+    private static List<LogEntry> startAndReadOrder(SimulationContext context) {
         new Supervisor(context).restoreAll();
         var audit = new FinalAudit(context, new Workload(context).getAdmin());
         audit.waitForAgreement();

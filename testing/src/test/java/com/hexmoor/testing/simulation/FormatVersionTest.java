@@ -34,6 +34,20 @@ class FormatVersionTest {
         verifyFixture(new FormatFixture(FIXTURES.resolve("format-v1")));
     }
 
+    @Test
+    void readsVersion2() throws IOException {
+        verifyFixture(new FormatFixture(FIXTURES.resolve("format-v2")));
+    }
+
+    @Test
+    void restoresFromAnArchiveOfVersion2() throws IOException {
+        var fixture = new FormatFixture(FIXTURES.resolve("format-v2"));
+        List<ObjectNode> order = parseOrder(Files.readString(fixture.getOrderFile()));
+
+        assertThat(parseOrder(FormatFixture.formatOrder(fixture.restoreOrder())))
+                .isEqualTo(order.subList(0, order.size() - FormatFixture.UNDECIDED_COUNT));
+    }
+
     /** All ledger nodes migrate at once with no sequencer, and lose power before each disk operation in turn. */
     @Test
     void migrationSurvivesAPowerLossAtAnyStep() throws IOException {
