@@ -173,7 +173,8 @@ final class AdmissionWindow {
         isShared = activePrincipals.hasSeveralPrincipals(nowNanos);
         millisSinceOutcome = completedCost > 0 ? 0 : millisSinceOutcome + elapsedMillis;
         if (weight > 0) {
-            latencyTarget.addSample(getMeanLatencyNanos() / 1e6, elapsedMillis, meanCostInFlight <= 1.25 * initialCost);
+            boolean fitsSmallestWindow = Math.min(meanCostInFlight, principalLimit) <= 1.25 * initialCost;
+            latencyTarget.addSample(getMeanLatencyNanos() / 1e6, elapsedMillis, fitsSmallestWindow);
         }
         principalLimit = isShared ? computePrincipalLimit() : Double.POSITIVE_INFINITY;
         completedCost = 0;

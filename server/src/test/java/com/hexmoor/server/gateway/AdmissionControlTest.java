@@ -238,6 +238,21 @@ class AdmissionControlTest {
     }
 
     @Test
+    void twoBusyPrincipalsOfADistantClusterOutgrowTheSmallestWindow() {
+        var distant = GatewayFixture.startWithScriptedRelays(
+                Map.of("gateway_min_operations_in_flight", "400", "gateway_target_latency_millis", "2"));
+        List<FrameClient> clients = List.of(distant.admin, distant.connectWithNewToken("other", TokenRole.TRANSFER));
+        distant.cluster.getNetwork().setMeanLatencyNanos(5 * Scheduler.MILLISECOND);
+        List<byte[]> items = Collections.nCopies(4, Operations.encode(createTransfer(1, USD, 1, 2, 1)));
+        for (int millis = 0; millis < 4000; millis++) {
+            clients.forEach(sender -> sender.sendItems(FrameClient.TIMEOUT_MILLIS, items));
+            distant.runForMillis(1);
+        }
+
+        assertThat(distant.admin.results.values()).hasSizeGreaterThan(14_000).allMatch(result -> result.code() == null);
+    }
+
+    @Test
     void twoFloodsShareTheCostAndNotTheOperationCount() {
         FrameClient wide = fixture.connectWithNewToken("wide", TokenRole.TRANSFER);
         Operation tenLegs = createTransfer(1, USD, 1, 2, 1);
