@@ -25,6 +25,9 @@ final class AdmissionWindow {
     /** A full window keeps the latency near the target, so only a lower one shows spare capacity. */
     private static final double LOW_CONTENTION_LATENCY_RATIO = 0.9;
 
+    /** The window grows in steps of its initial size, so a smaller one would admit operations one at a time. */
+    private static final int MIN_INITIAL_COST = 32;
+
     private static final long CHARGE_INTERVAL_NANOS = 50_000_000;
 
     /** An operation that takes this much longer than the backlog explains waits for a stalled ledger, at no cost. */
@@ -69,7 +72,7 @@ final class AdmissionWindow {
         targetDelayMillis = settings.targetDelayMillis();
         // A two-leg transfer costs 2.
         burstCost = 2.0 * settings.minOperationsInFlight();
-        initialCost = Math.max(1, burstCost / 8);
+        initialCost = Math.max(burstCost / 8, Math.clamp(burstCost, 1, MIN_INITIAL_COST));
         minCost = initialCost;
         // A window that changes faster than the reports arrive oscillates.
         smoothingMillis = 2 * FeedProtocol.getReportIntervalNanos(runtime.getCluster()) / 1e6;
