@@ -2,19 +2,23 @@
 
 ## Remaining gaps
 
-The [last run](#runs-14-to-17), at `1ad2eae7`, found no lost or wrong result in the cluster or in its restore. These gaps remain.
+The [last run](#runs-14-to-18), at `37ed5684`, found no lost or wrong result in the cluster or in its restore. The simulator found one defect
+that is not fixed.
 
+- **A truncated history journal can lose outcomes unnoticed** (seed 24000417). A replica checks only that its journal reaches the checkpoint's
+  position, which also holds if the lost frame had only outcomes. Three committed records stayed undecided, and reached the archive so.
+  `UndoLog` skips undecided records, so by our reading that replica can give wrong accounts at a past position. A restore from such an
+  archive was not tested.
+- Seed 25021952 reaches the simulator's limit on events. We did not find the cause.
 - During a 24 s archive outage, throughput with tight makers fell to about half. Retries that were sequenced before the outage was
   noticed hold the makers' accounts.
-- After a power loss everywhere, the gap was about 11 s. With a machine replaced soon after, the rate then stayed at 28,000 to 96,000/s
+- After a power loss everywhere, the gap was about 11 s. With a machine replaced soon after, run 17's rate then stayed at 28,000 to 96,000/s
   for 50 s, and had not returned to 200,000/s when the load ended 25 s later. In run 16 the ledger machines were 70 to 95% busy
   in that phase, and their busiest thread was the compiler's.
 - Retries among archived ids run at 6,000 to 10,000/s against one MinIO. Runs 14 and 16 missed the audit's deadline of 300 s.
-  Run 17 met it with fewer retries, not through a fix.
-- Run 14's restore was 101 s behind, against the documented minute. We did not find the cause; runs 15 to 17 were 2 to 8 s behind.
+  Runs 17 and 18 met it with fewer retries, not through a fix.
+- Run 14's restore was 101 s behind, against the documented minute. We did not find the cause; runs 15 to 18 were 2 to 8 s behind.
 - A wiped standby with 40 ledgers was not ready within 60 s under load.
-- One of 100,000 new simulator seeds, 23028395, misses the progress deadline with one call left. It has `scheduling=locks` and a
-  smallest admission window of 5 operations, and passes with `deferred` or with a window of 256.
 - `restore` copies an older segment without checking its content. With a flipped bit in one, it succeeded, and `verify` did not finish in 30 s.
 - The audit has one principal and opens no accounts through HTTP. It ran on 11 server machines, with no full disk.
 
@@ -236,10 +240,10 @@ Run 13 had sampled its retries, left its restored cluster unchecked, and explain
 Gateways now answer some old retries without sequencing them, so a duplicate result no longer needs its own log entry. It needs a second
 accepted submission instead, and a result without the flag must follow every position seen before it was sent.
 
-### Runs 14 to 17
+### Runs 14 to 18
 
 These used the machines, settings and faults of runs 12 and 13, for 360 s. They added a leaf relay on each ledger machine, an added and
-removed relay, packet loss and a clock jump. Runs 14 and 17 replaced a machine. A restored cluster ran on the same eleven machines.
+removed relay, packet loss and a clock jump. Runs 14, 17 and 18 replaced a machine. A restored cluster ran on the same eleven machines.
 
 | Run | Results | Final retries | Restore | Findings |
 |---|---|---|---|---|
@@ -247,8 +251,9 @@ removed relay, packet loss and a clock jump. Runs 14 and 17 replaced a machine. 
 | 15, at `d4ccfa1a` | 50.7 million | All 2,880,336 in 252 s | 2 s behind; not started | After a failover, the rate stayed 15% low for 40 s without a fault. Refusals of the new lookups had fenced a connection; they were removed. |
 | 16, at `e93caf3c` | 50.6 million | 2,855,000 of 2,910,900 in 300 s | 7 s behind; not started | The deadline of the retries |
 | 17, at `1ad2eae7` | 47.9 million | All 2,042,300 in 156 s | 8 s behind, written in 65 s, and ready 100 s after its start. Every check held on its 44.8 million positions, 2.0 million retries and 164 replicas. | None of 19 checks failed, and no node logged an error |
+| 18, at `37ed5684` | 49.7 million | All 2,478,779 in 176 s | 6 s behind, and ready 97 s after its start. Every check held on its 46.3 million positions, 2.4 million retries and 164 replicas. | The same |
 
-No run had a lost or wrong result, or a permanent error for a valid call. Run 17 was allowed 600 s for its retries, so that all would be
+No run had a lost or wrong result, or a permanent error for a valid call. Runs 17 and 18 were allowed 600 s for their retries, so that all would be
 checked. No check noticed run 15's finding: it showed only in the rate of each second.
 
 | Commit | New seeds | Failures |
@@ -256,7 +261,8 @@ checked. No check noticed run 15's finding: it showed only in the rate of each s
 | `51b14b12` | 30,000 | Five refused old retries forever. In one, a repeat got two outcomes on one replica, which then rebuilt. One was the simulator matching an old message text. |
 | `f1590ff3` | About 29,000 | Three more such refusals. A sequencer stopped on a fetch above the message limit. In over 20, the simulator altered a lookup instead of an opening. |
 | `e93caf3c` | 40,000 | Two missed progress deadlines. One showed that two busy principals could keep the admission window at its minimum. |
-| `1ad2eae7` | 100,000 | One missed progress deadline |
+| `1ad2eae7` | 100,000 | One missed progress deadline: the smallest drawn admission window was below one operation |
+| `37ed5684` | 80,000 | The two [open seeds](#remaining-gaps) |
 
 ### Constructed schedules, second set
 
