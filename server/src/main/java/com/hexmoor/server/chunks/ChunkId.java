@@ -5,7 +5,10 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.wire.Batch;
 import java.util.zip.CRC32C;
 
-/** Names the records of a chunk. Because of the checksum, a damaged copy counts as a missing one. */
+/**
+ * The key under which a chunk is cached and fetched. Because of the checksum, a damaged copy counts as a missing one. A
+ * client controls that checksum, so only a {@link ChunkRevision} identifies the records.
+ */
 record ChunkId(long session, long sequenceNumber, int checksum) {
     /** A long, a varint and an int. */
     static final int MAX_BYTES = 22;

@@ -47,7 +47,7 @@ public final class CompactSender {
                 // The byte count is replaced too, because a relay's records may be fewer.
                 int countOffset = chunk.offset()
                         - lengthField.clear().writeVarint(chunk.length()).getLength();
-                if (wasSentTo(link.getPeer(), id)) {
+                if (wasSentTo(link.getPeer(), id, chunk.operationCount())) {
                     writeLiteral(bytes, literalOffset, countOffset);
                     id.encode(out);
                     literalOffset = chunk.offset() + chunk.length();
@@ -82,9 +82,10 @@ public final class CompactSender {
         }
     }
 
-    private boolean wasSentTo(int node, ChunkId id) {
+    private boolean wasSentTo(int node, ChunkId id, int operationCount) {
         ChunkCache.Entry entry = cache.findEntry(id);
         return entry != null
+                && entry.copy().chunk().operationCount() == operationCount
                 && entry.copy().recipients().get(node)
                 && runtime.getNanoTime() - entry.receivedNanos() < MAX_AGE_NANOS;
     }

@@ -65,7 +65,7 @@ public final class MessageAssembler {
     /** Handles any message of the node, from its type on. */
     public void onMessage(Link link, ByteReader message) {
         switch (message.getArray()[message.getOffset()]) {
-            case MessageType.CHUNK_COPY -> onCopy(ChunkCopy.decode(skipType(message)));
+            case MessageType.CHUNK_COPY -> onCopy(link, ChunkCopy.decode(skipType(message)));
             case MessageType.CHUNK_UNAVAILABLE -> onUnavailable(link, ChunkId.decode(skipType(message)));
             case MessageType.COMPACT -> onCompact(link, skipType(message));
             default -> {
@@ -103,7 +103,7 @@ public final class MessageAssembler {
                 }
                 if (!message.isFetching) {
                     message.isFetching = true;
-                    message.findMissingIds().forEach(id -> addFetch(queue.getKey(), id));
+                    message.findMissingRevisions().forEach(revision -> addFetch(queue.getKey(), revision.id()));
                 }
             }
             if (out.getLength() > 1) {
@@ -122,16 +122,17 @@ public final class MessageAssembler {
         fetchedCount++;
     }
 
-    private void onCopy(ChunkCopy copy) {
+    private void onCopy(Link link, ChunkCopy copy) {
         if (copy.omittedLedgers().intersects(requiredLedgers)) {
             return;
         }
         ChunkId id = copy.computeId();
+        var revision = new ChunkRevision(id, copy.chunk().operationCount());
         boolean isUsed = false;
         for (ArrayDeque<PartialMessage> queue : queues.values()) {
             for (PartialMessage message : queue) {
-                if (message.isMissing(id)) {
-                    message.addChunk(id, copy);
+                if (message.isMissing(revision)) {
+                    message.addChunk(revision, copy);
                     isUsed = true;
                 }
             }
@@ -142,21 +143,29 @@ public final class MessageAssembler {
         if (isUsed) {
             List.copyOf(queues.keySet()).forEach(this::deliverCompleteMessages);
         }
+        // A sequencer caches one revision for each id, so it cannot supply any other that its messages still lack.
+        onUnavailable(link, id);
     }
 
     private void onUnavailable(Link link, ChunkId id) {
         ArrayDeque<PartialMessage> queue = queues.get(link);
-        if (queue != null && queue.stream().anyMatch(message -> message.isMissing(id))) {
+        if (queue != null
+                && queue.stream()
+                        .flatMap(message -> message.findMissingRevisions().stream())
+                        .anyMatch(revision -> revision.id().equals(id))) {
             closeLink(link);
         }
     }
 
     private void onCompact(Link link, ByteReader in) {
         PartialMessage message = PartialMessage.decodeCompact(in, runtime.getNanoTime());
-        for (ChunkId id : message.findMissingIds()) {
+        for (ChunkRevision revision : message.findMissingRevisions()) {
+            ChunkId id = revision.id();
             ChunkCache.Entry entry = retainsUsedChunks ? cache.findEntry(id) : cache.removeEntry(id);
-            if (entry != null && !entry.copy().omittedLedgers().intersects(requiredLedgers)) {
-                message.addChunk(id, entry.copy());
+            if (entry != null
+                    && entry.copy().chunk().operationCount() == revision.operationCount()
+                    && !entry.copy().omittedLedgers().intersects(requiredLedgers)) {
+                message.addChunk(revision, entry.copy());
             }
         }
         addMessage(link, message);

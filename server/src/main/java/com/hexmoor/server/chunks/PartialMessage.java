@@ -18,11 +18,11 @@ final class PartialMessage {
     final long receivedNanos;
     boolean isFetching;
 
-    /** One more than ids; the byte count and the records of a chunk belong between two literals. */
+    /** One more than revisions; the byte count and the records of a chunk belong between two literals. */
     private final List<ByteReader> literals = new ArrayList<>();
 
-    private final List<ChunkId> ids = new ArrayList<>();
-    private final Map<ChunkId, ChunkCopy> chunks = new HashMap<>();
+    private final List<ChunkRevision> revisions = new ArrayList<>();
+    private final Map<ChunkRevision, ChunkCopy> chunks = new HashMap<>();
 
     private long byteCount;
 
@@ -40,27 +40,30 @@ final class PartialMessage {
     static PartialMessage decodeCompact(ByteReader in, long nowNanos) {
         var message = new PartialMessage(in.readSection(), nowNanos);
         while (in.hasRemaining()) {
-            message.ids.add(ChunkId.decode(in));
+            message.revisions.add(
+                    new ChunkRevision(ChunkId.decode(in), readOperationCount(message.literals.getLast())));
             message.addLiteral(in.readSection());
         }
         return message;
     }
 
-    List<ChunkId> findMissingIds() {
-        return ids.stream().filter(id -> !chunks.containsKey(id)).toList();
+    List<ChunkRevision> findMissingRevisions() {
+        return revisions.stream()
+                .filter(revision -> !chunks.containsKey(revision))
+                .toList();
     }
 
-    boolean isMissing(ChunkId id) {
-        return ids.contains(id) && !chunks.containsKey(id);
+    boolean isMissing(ChunkRevision revision) {
+        return revisions.contains(revision) && !chunks.containsKey(revision);
     }
 
     boolean isComplete() {
-        return chunks.keySet().containsAll(ids);
+        return chunks.keySet().containsAll(revisions);
     }
 
-    void addChunk(ChunkId id, ChunkCopy copy) {
-        if (chunks.putIfAbsent(id, copy) == null) {
-            byteCount += (long) copy.chunk().length() * Collections.frequency(ids, id);
+    void addChunk(ChunkRevision revision, ChunkCopy copy) {
+        if (chunks.putIfAbsent(revision, copy) == null) {
+            byteCount += (long) copy.chunk().length() * Collections.frequency(revisions, revision);
         }
     }
 
@@ -78,19 +81,31 @@ final class PartialMessage {
 
     /** Returns the message as it was before its sender compacted it. */
     ByteReader assemble() {
-        if (ids.isEmpty()) {
+        if (revisions.isEmpty()) {
             return literals.getFirst();
         }
-        var out = new ByteWriter(Math.toIntExact(byteCount + (long) ids.size() * MAX_VARINT_BYTES));
+        var out = new ByteWriter(Math.toIntExact(byteCount + (long) revisions.size() * MAX_VARINT_BYTES));
         for (int index = 0; index < literals.size(); index++) {
             ByteReader literal = literals.get(index);
             out.writeBytes(literal.getArray(), literal.getOffset(), literal.getRemaining());
-            if (index < ids.size()) {
-                Batch.Chunk chunk = getChunk(ids.get(index));
+            if (index < revisions.size()) {
+                Batch.Chunk chunk = getChunk(revisions.get(index));
                 out.writeVarint(chunk.length()).writeBytes(chunk.bytes(), chunk.offset(), chunk.length());
             }
         }
         return new ByteReader().wrap(out.getArray(), 0, out.getLength());
+    }
+
+    /** The literal before an omitted chunk ends with two varints: its sequence number and its operation count. */
+    private static int readOperationCount(ByteReader literal) {
+        byte[] bytes = literal.getArray();
+        int endOffset = literal.getOffset() + literal.getRemaining();
+        int offset = Math.max(literal.getOffset(), endOffset - 1);
+        // Every byte of a varint except its last is negative.
+        while (offset > literal.getOffset() && bytes[offset - 1] < 0) {
+            offset--;
+        }
+        return new ByteReader().wrap(bytes, offset, endOffset - offset).readVarintAsInt();
     }
 
     private void addLiteral(ByteReader literal) {
@@ -98,7 +113,7 @@ final class PartialMessage {
         byteCount += literal.getRemaining();
     }
 
-    private Batch.Chunk getChunk(ChunkId id) {
-        return Objects.requireNonNull(chunks.get(id)).chunk();
+    private Batch.Chunk getChunk(ChunkRevision revision) {
+        return Objects.requireNonNull(chunks.get(revision)).chunk();
     }
 }

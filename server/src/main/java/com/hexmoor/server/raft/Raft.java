@@ -16,6 +16,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,7 +165,7 @@ public final class Raft {
             case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
             case RaftState.TIMESTAMPED_MESSAGE -> {
                 state.clock.addSample(link.getPeer(), message.readLong());
-                onRaftMessage(link, RaftMessage.decode(message.readByte(), message));
+                decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
         }
@@ -238,6 +239,18 @@ public final class Raft {
         for (IndexRange damaged : repair.findDamagedSegments()) {
             problems.add(
                     "The log segment at index " + damaged.fromIndex() + " is damaged and waits for a peer's copy.");
+        }
+    }
+
+    /** An entry that fails its checksum has changed no state, and the leader resends it on the next link. */
+    private Optional<RaftMessage> decodeOrClose(Link link, ByteReader message) {
+        try {
+            return Optional.of(RaftMessage.decode(message.readByte(), message));
+        } catch (MalformedDataException e) {
+            state.runtime.log(
+                    Level.ERROR, "raft_message_malformed", "peer", state.getNodeId(link.getPeer()), "cause", e);
+            link.close();
+            return Optional.empty();
         }
     }
 

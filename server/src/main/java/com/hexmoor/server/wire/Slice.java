@@ -2,6 +2,7 @@ package com.hexmoor.server.wire;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 
@@ -106,6 +107,9 @@ public final class Slice {
             long principalOrGap = in.readVarint();
             if (length == 0) {
                 position += principalOrGap;
+            } else if (position - startPosition >= chunk.operationCount()) {
+                throw new MalformedDataException("the chunk after position=" + startPosition
+                        + " has more records than operationCount=" + chunk.operationCount());
             } else {
                 int participantCount = OperationCodec.decodeParticipants(in, participants);
                 in.skip(end - in.getOffset());

@@ -81,6 +81,23 @@ class ChunkReplicationTest {
     }
 
     @Test
+    void aFollowerReconnectsWhenAnEntryFailsItsChecksum() {
+        int[] messageCount = {0};
+        group.getMachine(follower).getRunningProcess().setMessageInterceptor(message -> {
+            // Only the append of the small chunk is this long.
+            if (message.getRemaining() > 150 && messageCount[0]++ == 0) {
+                message.getArray()[message.getOffset() + message.getRemaining() - 1] ^= 1;
+            }
+        });
+        group.commitChunks(SequencerGroup.USD, 1);
+
+        group.checkAcknowledgements();
+        assertThat(group.cluster.getLogEvents()).anyMatch(event -> event.name().equals("raft_message_malformed"));
+        assertThat(group.getStatus(follower).position())
+                .isEqualTo(group.publishedLog.getEnd().position());
+    }
+
+    @Test
     void aFollowerWhoseFetchComesTooLateReconnectsAndCatchesUp() {
         network.block(gateway, follower);
         network.block(follower, leader);
