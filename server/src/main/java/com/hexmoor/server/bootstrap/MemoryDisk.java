@@ -32,6 +32,17 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
+    public List<String> listDirectories(String directory) {
+        String prefix = directory.isEmpty() ? "" : directory + "/";
+        return files.keySet().stream()
+                .filter(path -> path.startsWith(prefix) && path.indexOf('/', prefix.length()) >= 0)
+                .map(path -> path.substring(prefix.length(), path.indexOf('/', prefix.length())))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
     public void rename(String source, String target) {
         files.put(target, Objects.requireNonNull(files.remove(source)));
     }

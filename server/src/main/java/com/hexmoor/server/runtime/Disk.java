@@ -16,6 +16,9 @@ public interface Disk {
     /** Returns the sorted names of the files in directory; none if it is absent. */
     List<String> list(String directory);
 
+    /** Returns the sorted names of the subdirectories of directory. Those without files may be omitted. */
+    List<String> listDirectories(String directory);
+
     /** Atomically replaces target with source, in the same directory. */
     void rename(String source, String target);
 

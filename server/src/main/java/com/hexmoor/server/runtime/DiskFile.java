@@ -4,7 +4,11 @@ package com.hexmoor.server.runtime;
 public interface DiskFile extends AutoCloseable {
     long getSize();
 
-    /** Returns the number of bytes read, which is below length only at the end of the file. */
+    /**
+     * Returns the number of bytes read, which is below length only at the end of the file.
+     *
+     * @throws CorruptDataException if the range has an unreadable sector
+     */
     int read(long fileOffset, byte[] target, int offset, int length);
 
     /**

@@ -1,5 +1,6 @@
 package com.hexmoor.server.simulation;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import java.io.IOException;
@@ -83,6 +84,17 @@ public final class SimulatedDisk implements Disk {
         return files.keySet().stream()
                 .filter(path -> getDirectory(path).equals(normalizeDirectory(directory)))
                 .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .toList();
+    }
+
+    @Override
+    public List<String> listDirectories(String directory) {
+        String prefix = directory.isEmpty() ? "" : directory + "/";
+        return files.keySet().stream()
+                .filter(path -> path.startsWith(prefix) && path.indexOf('/', prefix.length()) >= 0)
+                .map(path -> path.substring(prefix.length(), path.indexOf('/', prefix.length())))
+                .distinct()
+                .sorted()
                 .toList();
     }
 
@@ -195,6 +207,43 @@ public final class SimulatedDisk implements Disk {
         getFile(path).sync();
     }
 
+    /** Makes every read of the sector with fileOffset fail, until a write covers its data or a truncation removes it. */
+    public void makeSectorUnreadable(String path, int fileOffset) {
+        getFile(path).makeSectorUnreadable(fileOffset);
+    }
+
+    /** Returns the content of path, whether or not its sectors are readable. */
+    public byte[] readFile(String path) {
+        var content = new byte[getSize(path)];
+        getFile(path).read(0, content, 0, content.length);
+        return content;
+    }
+
+    /**
+     * Durably makes path a new file with content, as a lost rename or a misplaced file does. Open handles keep the earlier
+     * file.
+     */
+    public void replaceFile(String path, byte[] content) {
+        loseFile(path);
+        var file = new SimulatedFile();
+        file.write(0, content, 0, content.length);
+        file.sync();
+        files.put(path, file);
+        durableFiles.put(path, file);
+    }
+
+    /** Durably removes path, and changes nothing else. */
+    public void loseFile(String path) {
+        files.remove(path);
+        durableFiles.remove(path);
+        unsyncedChanges.removeIf(change -> path.equals(change.addedPath) || path.equals(change.removedPath));
+    }
+
+    /** Counts the open handles, including those of crashed processes. */
+    public int countOpenFiles() {
+        return openHandles.size();
+    }
+
     public int getSize(String path) {
         return getFile(path).getSize();
     }
@@ -261,7 +310,10 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public int read(long fileOffset, byte[] target, int offset, int length) {
-            return getOpenFile().read(fileOffset, target, offset, length);
+            if (getOpenFile().hasUnreadableSector(fileOffset, length)) {
+                throw new CorruptDataException("cannot read a sector after offset=" + fileOffset);
+            }
+            return file.read(fileOffset, target, offset, length);
         }
 
         @Override

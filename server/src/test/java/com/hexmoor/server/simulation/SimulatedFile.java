@@ -2,6 +2,7 @@ package com.hexmoor.server.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,17 @@ final class SimulatedFile {
     private final Content cached = new Content();
     private final Content durable = new Content();
     private final List<Change> unsyncedChanges = new ArrayList<>();
+    private final BitSet unreadableSectors = new BitSet();
+
+    void makeSectorUnreadable(int fileOffset) {
+        unreadableSectors.set(fileOffset / SECTOR_BYTES);
+    }
+
+    boolean hasUnreadableSector(long fileOffset, int length) {
+        long endOffset = Math.min(cached.size, fileOffset + length);
+        int sector = fileOffset < endOffset ? unreadableSectors.nextSetBit((int) fileOffset / SECTOR_BYTES) : -1;
+        return sector >= 0 && (long) sector * SECTOR_BYTES < endOffset;
+    }
 
     int getSize() {
         return cached.size;
@@ -111,12 +123,17 @@ final class SimulatedFile {
         copy.cached.copyFrom(cached);
         copy.durable.copyFrom(durable);
         copy.unsyncedChanges.addAll(unsyncedChanges);
+        copy.unreadableSectors.or(unreadableSectors);
         return copy;
     }
 
     private void addChange(Change change) {
         cached.apply(change);
         unsyncedChanges.add(change);
+        int firstSector = Math.ceilDiv(change.offset, SECTOR_BYTES);
+        int endOffset = change.offset + (change.bytes == null ? 0 : change.bytes.length);
+        int endSector = endOffset == cached.size ? unreadableSectors.length() : endOffset / SECTOR_BYTES;
+        unreadableSectors.clear(firstSector, Math.max(firstSector, endSector));
     }
 
     private void applyTornWrite(int fileOffset, byte[] bytes, RandomGenerator random, double survivalProbability) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.process.disk;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,8 +56,11 @@ final class ChannelFile implements DiskFile {
                 total += byteCount;
             }
             return total;
-        } catch (IOException e) {
+        } catch (ClosedChannelException e) {
             throw describeFailure("read", path, e);
+        } catch (IOException e) {
+            // Java does not expose errno. A read of an open regular file fails only if the storage cannot supply it.
+            throw new CorruptDataException("cannot read " + path + " at offset=" + fileOffset + ": " + e);
         }
     }
 

@@ -7,16 +7,21 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -54,7 +59,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
         Path markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
         Path migratedMarker =
                 this.root.resolve("hexmoor.v" + MIGRATED_VERSION + "." + clusterId + "." + nodeId + ".lock");
-        boolean isMigrated = Files.exists(migratedMarker);
+        boolean isMigrated = readAttributes(migratedMarker).isPresent();
         marker = isMigrated
                 ? FileChannel.open(migratedMarker, StandardOpenOption.WRITE)
                 : FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -80,18 +85,18 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     @Override
     public boolean exists(String path) {
-        return Files.exists(root.resolve(path));
+        Path file = root.resolve(path);
+        return runAction("stat", file, () -> readAttributes(file).isPresent());
     }
 
     @Override
     public List<String> list(String directory) {
-        Path path = root.resolve(directory);
-        return runAction(
-                "list",
-                path,
-                () -> listNames(path).stream()
-                        .filter(name -> !MARKER.matcher(name).matches() && Files.isRegularFile(path.resolve(name)))
-                        .toList());
+        return listEntries(directory, BasicFileAttributes::isRegularFile);
+    }
+
+    @Override
+    public List<String> listDirectories(String directory) {
+        return listEntries(directory, BasicFileAttributes::isDirectory);
     }
 
     @Override
@@ -118,14 +123,19 @@ public final class DataDirectory implements Disk, AutoCloseable {
     @Override
     public void syncDirectory(String directory) {
         Path path = root.resolve(directory);
-        try {
-            if (Files.exists(path)) {
-                forceDirectory(path);
+        // Only a failed fsync can lose writes. After a failed open, a restart is safe.
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            try {
+                channel.force(true);
+            } catch (IOException e) {
+                var failure = new SyncFailure(path, e);
+                onFatalError.accept(failure);
+                throw failure;
             }
+        } catch (NoSuchFileException absent) {
+            // An absent directory has no entries to make durable.
         } catch (IOException e) {
-            var failure = new SyncFailure(path, e);
-            onFatalError.accept(failure);
-            throw failure;
+            throw ChannelFile.describeFailure("open", path, e);
         }
     }
 
@@ -201,8 +211,31 @@ public final class DataDirectory implements Disk, AutoCloseable {
         }
     }
 
+    private List<String> listEntries(String directory, Predicate<BasicFileAttributes> isSelected) {
+        Path path = root.resolve(directory);
+        return runAction("list", path, () -> {
+            var names = new ArrayList<String>();
+            for (String name : listNames(path)) {
+                if (!MARKER.matcher(name).matches()
+                        && readAttributes(path.resolve(name)).filter(isSelected).isPresent()) {
+                    names.add(name);
+                }
+            }
+            return names;
+        });
+    }
+
+    /** Returns empty only if path is absent. Files.exists and Files.isDirectory also return false for an I/O error. */
+    private static Optional<BasicFileAttributes> readAttributes(Path path) throws IOException {
+        try {
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+        } catch (NoSuchFileException absent) {
+            return Optional.empty();
+        }
+    }
+
     private static List<String> listNames(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
+        if (readAttributes(directory).isEmpty()) {
             return List.of();
         }
         try (Stream<Path> entries = Files.list(directory)) {

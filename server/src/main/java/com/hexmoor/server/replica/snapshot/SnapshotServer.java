@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.replica.recovery.TransferQueue;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
@@ -144,8 +145,14 @@ public final class SnapshotServer {
             int length = Math.min(maxBytes, remainingBytes);
             ByteWriter reply = startReply(MessageType.SNAPSHOT_RANGE, session, length);
             int offset = reply.writeVarint(fileIndex).writeVarint(fileOffset).reserve(length);
-            // A short read leaves zeros, which fail the receiver's verification.
-            readQueue.execute(() -> file.read(fileOffset, reply.getArray(), offset, length), () -> {
+            Runnable read = () -> {
+                try {
+                    file.read(fileOffset, reply.getArray(), offset, length);
+                } catch (CorruptDataException unreadable) {
+                    // Like a short read, this leaves zeros, which fail the receiver's verification.
+                }
+            };
+            readQueue.execute(read, () -> {
                 fileOffset += length;
                 remainingBytes -= length;
                 onRead.accept(reply);

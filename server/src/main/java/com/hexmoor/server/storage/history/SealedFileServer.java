@@ -3,6 +3,7 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -73,6 +74,7 @@ final class SealedFileServer {
     }
 
     private ByteWriter readPiece(FileKind kind, String name, long fileOffset, int maxBytes, ByteWriter reply) {
+        int headerBytes = reply.getLength();
         try (DiskFile file = openFile(kind, name)) {
             if (file == null) {
                 return reply.writeString(Status.ABSENT.name());
@@ -84,6 +86,9 @@ final class SealedFileServer {
                     .reserve(length);
             reply.truncate(offset + file.read(fileOffset, reply.getArray(), offset, length));
             return reply;
+        } catch (CorruptDataException unreadable) {
+            reply.truncate(headerBytes);
+            return reply.writeString(Status.ABSENT.name());
         }
     }
 

@@ -3,9 +3,12 @@ package com.hexmoor.server.process.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,6 +50,7 @@ class DataDirectoryTest {
             assertThat(disk.list("USD/history")).containsExactly("1");
             assertThat(disk.list("")).isEmpty();
             assertThat(disk.list("EUR")).isEmpty();
+            assertThat(disk.listDirectories("USD")).containsExactly("history");
             disk.delete("USD/history/1");
             byte[] target = new byte[content.length + 10];
             assertThat(file.read(5, target, 0, target.length)).isEqualTo(content.length);
@@ -137,5 +141,36 @@ class DataDirectoryTest {
                 Files.createFile(Files.createDirectory(root.resolve("data")).resolve("notes.txt"));
         assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("no Hexmoor marker");
         assertThat(root.resolve("data").toFile().listFiles()).containsExactly(notes.toFile());
+    }
+
+    /** A symbolic link to itself makes stat and open fail with ELOOP. */
+    @Test
+    void failedStatIsNotAbsence() throws IOException {
+        try (DataDirectory disk = open(CLUSTER_ID, "a")) {
+            disk.open("USD/marker").close();
+            Files.createSymbolicLink(root.resolve("data/USD/history"), Path.of("history"));
+            assertThat(disk.exists("USD/absent")).isFalse();
+            assertThatThrownBy(() -> disk.exists("USD/history")).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> disk.list("USD/history")).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> disk.list("USD")).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void failedOpenOfADirectoryIsNotAFailedSync() throws IOException {
+        try (DataDirectory disk = open(CLUSTER_ID, "a")) {
+            Files.createSymbolicLink(root.resolve("data/USD"), Path.of("USD"));
+            disk.syncDirectory("absent");
+            assertThatThrownBy(() -> disk.syncDirectory("USD")).isExactlyInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    /** A read of a directory fails with EISDIR, which reaches Java as EIO does. */
+    @Test
+    void failedReadIsDamageUnlessTheFileIsClosed() throws IOException {
+        var file = new ChannelFile(root, FileChannel.open(root), _ -> {});
+        assertThatThrownBy(() -> file.read(0, new byte[1], 0, 1)).isInstanceOf(CorruptDataException.class);
+        file.close();
+        assertThatThrownBy(() -> file.read(0, new byte[1], 0, 1)).isInstanceOf(UncheckedIOException.class);
     }
 }
