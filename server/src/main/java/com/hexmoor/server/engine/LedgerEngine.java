@@ -36,6 +36,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,6 +302,14 @@ public final class LedgerEngine {
         out.writeSizedBytes(accounts.getIssued().toByteArray());
         recorder.outcomeHash.encode(out);
         GraphCodec.encode(graph, out);
+    }
+
+    /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
+    public static LongHashSet decodeUndecidedPositions(ByteReader in) {
+        LogCursor.decode(in);
+        in.readSizedBytes();
+        new OutcomeHash(0).decode(in);
+        return GraphCodec.decodePositions(in);
     }
 
     public void restoreState(ByteReader in) {

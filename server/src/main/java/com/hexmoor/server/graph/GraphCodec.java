@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import java.util.function.LongFunction;
+import org.agrona.collections.LongHashSet;
 
 /** Stores a replica's undecided operations in a checkpoint. */
 public final class GraphCodec {
@@ -35,25 +36,39 @@ public final class GraphCodec {
     public static void decode(ByteReader in, DependencyGraph graph, LongFunction<AccountQueue> createQueue) {
         var participants = new int[Operation.MAX_PARTICIPANTS];
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            Decision decision = graph.createDecision(in.readVarint());
-            decision.pendingIdRank = (byte) in.readSignedVarint();
-            decision.opensAccount = in.readBoolean();
-            decision.knownOutcome = (short) in.readVarint();
-            decision.pendingLow = in.readLong();
-            decision.pendingHigh = in.readLong();
-            decision.failure = in.readInt();
-            for (ByteReader ownReads = in.readSection(); ownReads.hasRemaining(); ) {
-                decision.addOwnRead(ownReads.readByte(), ownReads.readSignedVarint());
-            }
-            int participantCount = in.readCount();
-            for (int index = 0; index < participantCount; index++) {
-                participants[index] = in.readVarintAsInt();
-            }
-            decision.setParticipants(participants, participantCount);
+            decodeDecision(in, graph.createDecision(in.readVarint()), participants);
         }
         while (in.readBoolean()) {
             decodeQueue(in, createQueue.apply(in.readVarint()), graph);
         }
+    }
+
+    /** Returns the positions of the encoded operations, without restoring them. */
+    public static LongHashSet decodePositions(ByteReader in) {
+        var participants = new int[Operation.MAX_PARTICIPANTS];
+        var positions = new LongHashSet();
+        for (int remaining = in.readCount(); remaining > 0; remaining--) {
+            positions.add(in.readVarint());
+            decodeDecision(in, new Decision(0), participants);
+        }
+        return positions;
+    }
+
+    private static void decodeDecision(ByteReader in, Decision decision, int[] participants) {
+        decision.pendingIdRank = (byte) in.readSignedVarint();
+        decision.opensAccount = in.readBoolean();
+        decision.knownOutcome = (short) in.readVarint();
+        decision.pendingLow = in.readLong();
+        decision.pendingHigh = in.readLong();
+        decision.failure = in.readInt();
+        for (ByteReader ownReads = in.readSection(); ownReads.hasRemaining(); ) {
+            decision.addOwnRead(ownReads.readByte(), ownReads.readSignedVarint());
+        }
+        int participantCount = in.readCount();
+        for (int index = 0; index < participantCount; index++) {
+            participants[index] = in.readVarintAsInt();
+        }
+        decision.setParticipants(participants, participantCount);
     }
 
     private static void encodeQueue(AccountQueue queue, ByteWriter out) {
