@@ -40,8 +40,9 @@ final class AccountCsvReader {
     private final int limitColumn;
     private final int stateColumn;
     private final int[] ignoredColumns;
+    private final ShiftDetector shiftDetector;
 
-    private AccountCsvReader(CsvRecord header, LedgerCodes ledgers) {
+    private AccountCsvReader(CsvRecord header, char separator, LedgerCodes ledgers) {
         this.ledgers = ledgers;
         columnNames = normalizeNames(header);
         boolean isExport = columnNames.contains("balance");
@@ -54,6 +55,7 @@ final class AccountCsvReader {
         limitColumn = getColumn(header, "overdraft_limit");
         stateColumn = columnNames.contains("state") ? getColumn(header, "state") : -1;
         ignoredColumns = findIgnoredColumns(header);
+        shiftDetector = new ShiftDetector(header, separator, accountColumn, balanceColumn, limitColumn);
     }
 
     /** Passes each row, in one reused Operation, and its line number to onOpening. */
@@ -61,14 +63,17 @@ final class AccountCsvReader {
             Reader source, LedgerCodes ledgers, ObjLongConsumer<Operation> onOpening, Consumer<String> onWarning)
             throws IOException {
         BufferedReader text = new BufferedReader(source);
-        try (CsvReader<CsvRecord> csv = createBuilder(findSeparator(text)).ofCsvRecord(text)) {
+        char separator = findSeparator(text);
+        try (CsvReader<CsvRecord> csv =
+                createBuilder(separator).allowUnclosedQuote(false).ofCsvRecord(text)) {
             Iterator<CsvRecord> rows = csv.iterator();
-            AccountCsvReader reader = new AccountCsvReader(skipToHeader(rows), ledgers);
+            AccountCsvReader reader = new AccountCsvReader(skipToHeader(rows, separator), separator, ledgers);
             reader.reportIgnoredColumns(onWarning);
             Operation opening = new Operation();
             while (rows.hasNext()) {
                 CsvRecord row = rows.next();
                 if (!isBlank(row)) {
+                    checkLineBreaks(row, separator);
                     reader.parseRow(row, opening);
                     onOpening.accept(opening, row.getStartingLineNumber());
                 }
@@ -114,20 +119,39 @@ final class AccountCsvReader {
     }
 
     /** Skips title rows. A row of numbers above the header is an error, because skipping it could lose an account. */
-    private static CsvRecord skipToHeader(Iterator<CsvRecord> rows) {
+    private static CsvRecord skipToHeader(Iterator<CsvRecord> rows, char separator) {
         while (rows.hasNext()) {
             CsvRecord row = rows.next();
+            checkLineBreaks(row, separator);
             if (isHeader(row)) {
                 return row;
             }
-            if (row.getFields().stream()
-                            .filter(field -> field.strip().matches("-?[0-9]+"))
-                            .count()
-                    >= 3) {
+            if (mayContainAccount(row.getFields())) {
                 throw createError(row, "an account row precedes the header");
             }
         }
         throw createMissingHeaderError();
+    }
+
+    /** Two stray quotes are valid CSV, and make the rows between them one field. */
+    private static void checkLineBreaks(CsvRecord row, char separator) {
+        for (int column = 0; column < row.getFieldCount(); column++) {
+            String field = row.getField(column);
+            if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+                    && mayContainAccount(List.of(field.split("[\r\n\"" + separator + "]")))) {
+                throw createError(
+                        row,
+                        "the quote in field " + (column + 1)
+                                + " encloses later lines that may be account rows; close it on its line, or remove it");
+            }
+        }
+    }
+
+    private static boolean mayContainAccount(List<String> fields) {
+        return fields.stream()
+                        .filter(field -> stripField(field).matches("[+-]?[0-9]+(\\.[0-9]+)?"))
+                        .count()
+                >= 3;
     }
 
     private static boolean isHeader(CsvRecord row) {
@@ -205,7 +229,7 @@ final class AccountCsvReader {
     }
 
     private void parseRow(CsvRecord row, Operation opening) {
-        // An unquoted 1,000 shifts the later fields; the surplus field is the only evidence.
+        // An unquoted 1,000 shifts the later fields; the surplus field shows that, unless it is empty.
         for (int column = ledgerColumn + 1; column < row.getFieldCount(); column++) {
             boolean isNamed =
                     column < columnNames.size() && !columnNames.get(column).isEmpty();
@@ -226,6 +250,7 @@ final class AccountCsvReader {
         opening.overdraftLimit = parseInteger(row, limitColumn, 0);
         opening.state = parseState(row);
         checkIgnoredFields(row, opening.state);
+        shiftDetector.checkRow(row);
         if (opening.state == Operation.STATE_CLOSED && opening.openingBalance != 0) {
             throw createError(row, "state closed needs a zero balance, but the balance is " + opening.openingBalance);
         }
@@ -262,7 +287,7 @@ final class AccountCsvReader {
         }
     }
 
-    private static String getField(CsvRecord row, int column) {
+    static String getField(CsvRecord row, int column) {
         return column < row.getFieldCount() ? stripField(row.getField(column)) : "";
     }
 
@@ -271,7 +296,7 @@ final class AccountCsvReader {
         return field.replace('\u00A0', ' ').strip();
     }
 
-    private static IllegalArgumentException createError(CsvRecord row, String problem) {
+    static IllegalArgumentException createError(CsvRecord row, String problem) {
         return new IllegalArgumentException("line " + row.getStartingLineNumber() + ": " + problem);
     }
 

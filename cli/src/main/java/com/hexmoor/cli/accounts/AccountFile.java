@@ -39,6 +39,8 @@ public final class AccountFile {
 
     /** Validates all of file, then opens its accounts, and returns a description of the results. */
     public static String importFile(Path file, HexmoorClient client, PrintWriter diagnostics) throws IOException {
+        // Makes getLedgers current, even on a gateway that has missed a layout change.
+        HexmoorClient.await(client.readPosition());
         AccountFile accounts;
         try (Reader source = TextFiles.openReader(file)) {
             accounts = readFile(source, client.getLedgers(), diagnostics);

@@ -1,0 +1,75 @@
+package com.hexmoor.cli.accounts;
+
+import static com.hexmoor.cli.accounts.AccountCsvReader.createError;
+import static com.hexmoor.cli.accounts.AccountCsvReader.getField;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a row whose fields an unquoted separator, as in 250,000, may have shifted into an ignored column. Such a row has
+ * a number after its last numeric column. That is unambiguous only if no row, and not the header, has fewer fields.
+ */
+final class ShiftDetector {
+    private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
+    private static final Pattern FIRST_DIGIT_GROUP = Pattern.compile("[+-]?[1-9][0-9]{0,2}");
+
+    private final char separator;
+    private final int[] numericColumns;
+    private final int lastNumericColumn;
+    private CsvRecord shortestRow;
+    private @Nullable CsvRecord longestSuspectRow;
+
+    ShiftDetector(CsvRecord header, char separator, int... numericColumns) {
+        this.separator = separator;
+        this.numericColumns = numericColumns;
+        lastNumericColumn = Arrays.stream(numericColumns).max().orElseThrow();
+        shortestRow = header;
+    }
+
+    /** Throws IllegalArgumentException if row is ambiguous, or shows that an earlier one is. */
+    void checkRow(CsvRecord row) {
+        if (row.getFieldCount() < shortestRow.getFieldCount()) {
+            shortestRow = row;
+        }
+        if (hasTrailingNumber(row)) {
+            checkDigitGroups(row);
+            if (longestSuspectRow == null || row.getFieldCount() > longestSuspectRow.getFieldCount()) {
+                longestSuspectRow = row;
+            }
+        }
+        if (longestSuspectRow != null && longestSuspectRow.getFieldCount() > shortestRow.getFieldCount()) {
+            throw createError(
+                    longestSuspectRow,
+                    "the row has " + longestSuspectRow.getFieldCount() + " fields and line "
+                            + shortestRow.getStartingLineNumber() + " has " + shortestRow.getFieldCount()
+                            + ", so a value may be split; write amounts without separators, and give every row the"
+                            + " header's fields");
+        }
+    }
+
+    private boolean hasTrailingNumber(CsvRecord row) {
+        for (int column = lastNumericColumn + 1; column < row.getFieldCount(); column++) {
+            if (NUMBER.matcher(getField(row, column)).matches()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The field counts are equal if every row both splits an amount and omits its last field. */
+    private void checkDigitGroups(CsvRecord row) {
+        for (int column : numericColumns) {
+            if (separator == ','
+                    && getField(row, column + 1).equals("000")
+                    && FIRST_DIGIT_GROUP.matcher(getField(row, column)).matches()) {
+                throw createError(
+                        row,
+                        "'" + getField(row, column) + ",000' may be one number or two; write amounts without"
+                                + " separators, or remove the ignored columns");
+            }
+        }
+    }
+}
