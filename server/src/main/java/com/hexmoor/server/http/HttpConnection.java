@@ -1,8 +1,8 @@
 package com.hexmoor.server.http;
 
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.process.EventLog;
-import com.hexmoor.server.process.net.BufferBudget;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,9 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.lang.System.Logger.Level;
-import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -47,12 +45,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The kernel would otherwise hold megabytes for each connection, outside the budget and the bandwidth. */
     static final int SOCKET_BUFFER_BYTES = 128 << 10;
 
-    /** The memory of a decoded message beyond its text. */
-    private static final int MESSAGE_OVERHEAD_BYTES = 256;
-
-    /** Pipelined requests have not authenticated yet, and have a share of their own. No principal has this name. */
-    private static final String PIPELINED_OWNER = " pipelined";
-
     private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)^https?://[^/?]*/?");
 
     private enum State {
@@ -66,8 +58,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpRoutes routes;
     private final HttpResources resources;
     private final EventLog log;
-    private final Queue<HttpObject> input = new ArrayDeque<>(2);
-    private final BufferBudget.Reservation pipelinedInput;
+    private final HttpInput input;
     private State state = State.IDLE;
     private @Nullable HttpExchange exchange;
 
@@ -80,6 +71,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean closesAfterBody;
 
     private boolean isInputEnded;
+    private boolean isBodyDropped;
     private boolean isConsumingInput;
     private boolean isReadPaused;
     private long readDelayNanos;
@@ -90,7 +82,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.routes = routes;
         this.resources = resources;
         this.log = log;
-        pipelinedInput = resources.budget.createReservation(PIPELINED_OWNER);
+        input = new HttpInput(resources.budget);
     }
 
     public static void install(Channel channel, HttpRoutes routes, HttpResources resources, EventLog log) {
@@ -102,7 +94,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES).maxMessagesPerRead(1));
         channel.pipeline()
-                .addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES)), connection);
+                .addLast(
+                        new HttpServerCodec(new HttpDecoderConfig()
+                                .setMaxChunkSize(MAX_READ_BYTES)
+                                .setHeadersFactory(RequestHeaders.FACTORY)
+                                .setTrailersFactory(RequestHeaders.FACTORY)),
+                        connection);
         Future<?> ticker = channel.eventLoop()
                 .scheduleWithFixedDelay(connection::closeIfStalled, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> ticker.cancel(false));
@@ -153,14 +150,21 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             ReferenceCountUtil.release(message);
         }
         isConsumingInput = false;
-        if ((closesAfterBody && isBodyConsumed) || !pipelinedInput.tryResize(isBodyConsumed ? measureInput() : 0)) {
+        if (closesAfterBody && isBodyConsumed) {
             dropInput();
         }
+        limitInput();
         if (isInputEnded && input.isEmpty()) {
             if (state == State.IDLE) {
                 channel.close();
             } else {
-                getExchange().failBody(ApiRequest.createInvalid("the request body is incomplete"));
+                getExchange()
+                        .failBody(
+                                isBodyDropped
+                                        ? new HexmoorException(
+                                                ResultCode.OVERLOADED,
+                                                "queued input fills its share of client_buffer_bytes")
+                                        : ApiRequest.createInvalid("the request body is incomplete"));
             }
         } else if (!isBodyConsumed && readDelayNanos > 0 && !isReadPaused) {
             isReadPaused = true;
@@ -185,30 +189,23 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.config().setAutoRead(input.isEmpty() && !isReadPaused && !isInputEnded);
     }
 
-    private long measureInput() {
-        long byteCount = 0;
-        for (HttpObject message : input) {
-            byteCount += MESSAGE_OVERHEAD_BYTES;
-            if (message instanceof HttpContent content) {
-                byteCount += content.content().readableBytes();
-            } else if (message instanceof HttpRequest request) {
-                byteCount += request.uri().length();
-                for (var header : request.headers()) {
-                    byteCount += MESSAGE_OVERHEAD_BYTES
-                            + header.getKey().length()
-                            + header.getValue().length();
-                }
+    /** Drops the pipelined requests if the input exceeds the budget, and then the current body if it still does. */
+    private void limitInput() {
+        boolean isBodyReserved = exchange != null && exchange.isBodyReserved();
+        if (!input.tryReserveMemory(isBodyReserved)) {
+            isInputEnded = true;
+            input.removeLaterRequests();
+            if (!input.tryReserveMemory(isBodyReserved)) {
+                isBodyDropped = true;
+                dropInput();
             }
         }
-        return byteCount;
     }
 
     /** Ignores all further input, so that the connection closes after the current response. */
     private void dropInput() {
         isInputEnded = true;
-        input.forEach(ReferenceCountUtil::release);
         input.clear();
-        pipelinedInput.release();
     }
 
     private void consumeMessage(HttpObject message) {

@@ -57,6 +57,7 @@ public final class HttpExchange {
     private @Nullable Body body;
     private String principal = ConnectionTable.ANONYMOUS;
     private long chargedResponseBytes;
+    private boolean isBodyReserved;
 
     HttpExchange(Channel channel, HttpRequest request, HttpResources resources, Runnable onBodyRequested) {
         this.channel = channel;
@@ -141,6 +142,7 @@ public final class HttpExchange {
         }
         long declaredBytes = HttpUtil.getContentLength(request, 0L);
         reserveBody(declaredBytes);
+        isBodyReserved = true;
         // Bodies that are read equally slowly would finish, and submit their transfers, all at once.
         return waitForBandwidth(declaredBytes, this::chargeBandwidth)
                 .thenCompose(_ -> declaredBytes > HttpConnection.SOCKET_BUFFER_BYTES
@@ -168,6 +170,10 @@ public final class HttpExchange {
         body = started;
         onBodyRequested.run();
         return started.future();
+    }
+
+    boolean isBodyReserved() {
+        return isBodyReserved;
     }
 
     boolean isReadingBody() {
