@@ -117,7 +117,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     /** Ends a burst of added calls or received frames. */
     void flush() {
-        queue.sendCalls(nowNanos);
+        queue.sendCalls(nowNanos, calls::settleBatch);
         if (hasPendingCalls()) {
             connector.connectIfDue();
             connector.flush();

@@ -13,6 +13,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * arrive before the executor takes them form one batch, so batching adds no delay.
  */
 final class Dispatcher {
+    /** How far an operation's deadline may be from that of the batch which it joins. */
+    private static final long MAX_DEADLINE_SKEW_NANOS = TimeUnit.MILLISECONDS.toNanos(GatewayConnector.TICK_MILLIS);
+
+    private static final int TYPICAL_OPERATION_BYTES = 64;
+    private static final Future<?> NO_PREREQUISITE = CompletableFuture.completedFuture(true);
+    private static final Refusal DEFERRED = new Refusal(
+            ResultCode.SEQUENCER_UNAVAILABLE, "the deadline passed before a sequencer confirmed the list of ledgers");
+
     private final EventExecutor executor;
     private final MemoryBudget budget;
     private final ClientSession session;
@@ -34,7 +43,9 @@ final class Dispatcher {
     private boolean isClosed;
 
     // Executor only.
+    private final DeferredBatches deferred = new DeferredBatches(this::addDeferredBatch);
     private boolean isTickScheduled;
+    private boolean isSessionClosed;
 
     Dispatcher(GatewayTransport transport, EventExecutor executor, String token, ClientOptions options) {
         this.executor = executor;
@@ -65,64 +76,118 @@ final class Dispatcher {
 
     /** Throws only if nothing was submitted; otherwise listener gets a result for every operation. */
     void submitBatch(OperationBatch batch, ResultListener listener, long timeoutNanos) {
-        checkOpen();
+        RetrySchedule schedule = startCall(timeoutNanos);
         int start = 0;
         try {
             while (start < batch.getCount()) {
-                start = submitRange(batch, start, listener, timeoutNanos);
+                int end = acquireRange(batch, start, schedule);
+                PendingBatch pending = copyRange(batch, start, end, listener, schedule);
+                enqueueSubmission(() -> addBatch(pending));
+                start = end;
             }
-        } catch (HexmoorException interrupted) {
+        } catch (HexmoorException e) {
             refuseBatch(
-                    copyRange(batch, start, batch.getCount(), listener, timeoutNanos),
-                    new Refusal(interrupted.getCode(), interrupted.getMessage()));
-        } catch (IllegalStateException clientClosed) {
-            refuseBatch(copyRange(batch, start, batch.getCount(), listener, timeoutNanos), ClientSession.CLOSED);
+                    copyRange(batch, start, batch.getCount(), listener, schedule),
+                    new Refusal(e.getCode(), e.getMessage()));
         }
     }
 
-    /** Submits the operations from start on that fit one frame, and returns the index after them. */
-    private int submitRange(OperationBatch batch, int start, ResultListener listener, long timeoutNanos) {
+    /**
+     * Submits the operations of collector once {@link #refreshLedgers} has ended, and before those of any later call.
+     * Throws {@link HexmoorException} if nothing was submitted.
+     */
+    void submitAfterRefresh(ResultCollector collector, long timeoutNanos) {
+        RetrySchedule schedule = startCall(timeoutNanos);
+        long reservedBytes =
+                (long) collector.getCount() * (TYPICAL_OPERATION_BYTES + PendingBatch.OPERATION_OVERHEAD_BYTES);
+        CompletableFuture<@Nullable Refusal> refresh = refreshLedgers(timeoutNanos);
+        acquireBytes(reservedBytes, schedule);
+        enqueueSubmission(() -> deferred.addBatches(refresh, schedule, () -> {
+            budget.releaseBytes(reservedBytes);
+            OperationBatch batch = collector.encodeOperations(session.getLedgers(), refresh.join());
+            List<PendingBatch> frames = new ArrayList<>();
+            for (int start = 0; start < batch.getCount(); ) {
+                int end = acquireRange(batch, start, schedule);
+                frames.add(copyRange(batch, start, end, collector, schedule));
+                start = end;
+            }
+            return frames;
+        }));
+        refresh.thenRun(() -> tryEnqueueTask(deferred::releaseReady));
+    }
+
+    /**
+     * Completes with null once the session knows every ledger that was added before this call, or else with the reason.
+     * The leader's layout precedes its read position, and the gateway's WELCOME precedes its reply.
+     */
+    CompletableFuture<@Nullable Refusal> refreshLedgers(long timeoutNanos) {
+        return enqueueRequest(new Request.ReadPosition(), new RetrySchedule(System.nanoTime(), timeoutNanos))
+                .handle((reply, error) -> {
+                    if (error instanceof HexmoorException failure) {
+                        return failure.getCode() == ResultCode.TIMEOUT
+                                ? DEFERRED
+                                : new Refusal(failure.getCode(), failure.getMessage());
+                    }
+                    return null;
+                });
+    }
+
+    /** Acquires the memory of the operations from start on that fit one frame, and returns the index after them. */
+    private int acquireRange(OperationBatch batch, int start, RetrySchedule schedule) {
         int end = Math.min(batch.getCount(), start + FrameLimits.MAX_ITEMS);
         while (end - start > 1 && batch.getByteCount(start, end) > PendingBatch.MAX_BYTES) {
             end = start + (end - start) / 2;
         }
-        acquireBytes(batch.getByteCount(start, end) + (long) (end - start) * PendingBatch.OPERATION_OVERHEAD_BYTES);
-        PendingBatch pending = copyRange(batch, start, end, listener, timeoutNanos);
-        synchronized (this) {
-            enqueueTask(() -> session.addBatch(pending));
-            openBatch = null;
-        }
+        acquireBytes(
+                batch.getByteCount(start, end) + (long) (end - start) * PendingBatch.OPERATION_OVERHEAD_BYTES,
+                schedule);
         return end;
     }
 
     private static PendingBatch copyRange(
-            OperationBatch batch, int start, int end, ResultListener listener, long timeoutNanos) {
+            OperationBatch batch, int start, int end, ResultListener listener, RetrySchedule schedule) {
         var copy = new OperationBatch(end - start, batch.getByteCount(start, end));
         copy.addRange(batch, start, end);
-        return new PendingBatch(copy, listener, new RetrySchedule(System.nanoTime(), timeoutNanos));
+        return new PendingBatch(copy, listener, schedule);
+    }
+
+    private void addBatch(PendingBatch batch) {
+        if (deferred.isEmpty()) {
+            session.addBatch(batch);
+        } else {
+            deferred.addBatches(NO_PREREQUISITE, batch.schedule, () -> List.of(batch));
+        }
+    }
+
+    private void addDeferredBatch(PendingBatch batch) {
+        if (isSessionClosed || batch.schedule.isExpired(System.nanoTime(), false)) {
+            batch.failUnsent(isSessionClosed ? ClientSession.CLOSED : DEFERRED);
+            budget.releaseBytes(batch.takeCompletedBytes());
+        } else {
+            session.addBatch(batch);
+        }
     }
 
     /** Calls the listener on the executor, or here once the executor has made its last call. */
     private void refuseBatch(PendingBatch batch, Refusal reason) {
-        synchronized (this) {
-            if (!isClosed) {
-                enqueueTask(() -> batch.failUnsent(reason));
-                return;
-            }
+        if (!tryEnqueueTask(() -> batch.failUnsent(reason))) {
+            waitUntilClosed();
+            batch.failUnsent(reason);
         }
-        waitUntilClosed();
-        batch.failUnsent(reason);
     }
 
-    CompletableFuture<Result> submitOne(Operation operation, LedgerOperation source, long timeoutNanos) {
-        var item = new OperationBatch(1, 64);
+    /** Throws {@link HexmoorException} if operation was not submitted. */
+    CompletableFuture<Result> submitOne(
+            Operation operation, LedgerOperation source, @Nullable Runnable attemptCheck, long timeoutNanos) {
+        RetrySchedule schedule = startCall(timeoutNanos);
+        var item = new OperationBatch(1, TYPICAL_OPERATION_BYTES);
         item.add(operation, 0);
-        acquireBytes(item.getByteCount(0, 1) + PendingBatch.OPERATION_OVERHEAD_BYTES);
-        var future = new ResultFuture(source, createFuture());
+        acquireBytes(item.getByteCount(0, 1) + PendingBatch.OPERATION_OVERHEAD_BYTES, schedule);
+        var future = new ResultFuture(source, attemptCheck, createFuture());
         synchronized (this) {
-            if (openBatch == null || !openBatch.canAdd(timeoutNanos)) {
-                var batch = new FutureBatch(timeoutNanos);
-                enqueueTask(() -> session.addBatch(new PendingBatch(batch.operations, batch, batch.schedule)));
+            if (openBatch == null || !openBatch.canAdd(schedule)) {
+                var batch = new FutureBatch(schedule);
+                enqueueTask(() -> addBatch(new PendingBatch(batch.operations, batch, schedule)));
                 openBatch = batch;
             }
             item.setTag(0, openBatch.futures.size());
@@ -132,9 +197,15 @@ final class Dispatcher {
         return future.result;
     }
 
+    /** Throws {@link HexmoorException} if request was not sent. */
     CompletableFuture<Reply> sendRequest(Request request, long timeoutNanos) {
-        acquireBytes(PendingRequest.getBudgetedBytes(request));
-        var pending = new PendingRequest(request, new RetrySchedule(System.nanoTime(), timeoutNanos), createFuture());
+        return enqueueRequest(request, startCall(timeoutNanos));
+    }
+
+    /** Like {@link #sendRequest}, but for a call that has begun, so a closed client is a {@link HexmoorException} too. */
+    CompletableFuture<Reply> enqueueRequest(Request request, RetrySchedule schedule) {
+        acquireBytes(PendingRequest.getBudgetedBytes(request), schedule);
+        var pending = new PendingRequest(request, schedule, createFuture());
         enqueueTask(() -> session.addRequest(pending));
         return pending.future;
     }
@@ -147,7 +218,10 @@ final class Dispatcher {
                 return;
             }
             enqueueTask(() -> {
+                isSessionClosed = true;
                 session.close();
+                deferred.releaseReady();
+                budget.removeLimit();
                 closed.complete(null);
             });
             isClosed = true;
@@ -162,23 +236,40 @@ final class Dispatcher {
         }
     }
 
-    private void acquireBytes(long byteCount) {
-        checkOpen();
-        budget.acquireBytes(byteCount, !executor.inEventLoop());
+    private void acquireBytes(long byteCount, RetrySchedule schedule) {
+        budget.acquireBytes(byteCount, !executor.inEventLoop(), schedule.getDeadlineNanos());
     }
 
-    private synchronized void checkOpen() {
-        if (isClosed) {
-            throw new IllegalStateException("the client is closed");
+    /** Returns the schedule of a call that starts now, or throws IllegalStateException if the client is closed. */
+    RetrySchedule startCall(long timeoutNanos) {
+        synchronized (this) {
+            if (isClosed) {
+                throw new IllegalStateException("the client is closed");
+            }
+        }
+        return new RetrySchedule(System.nanoTime(), timeoutNanos);
+    }
+
+    private synchronized void enqueueSubmission(Runnable task) {
+        enqueueTask(task);
+        openBatch = null;
+    }
+
+    private void enqueueTask(Runnable task) {
+        if (!tryEnqueueTask(task)) {
+            throw ClientSession.CLOSED.createException();
         }
     }
 
-    private synchronized void enqueueTask(Runnable task) {
-        checkOpen();
+    /** Returns false if the client is closed. */
+    private synchronized boolean tryEnqueueTask(Runnable task) {
+        if (isClosed) {
+            return false;
+        }
         if (queue.isEmpty()) {
             executor.execute(this::drainQueue);
         }
-        queue.add(task);
+        return queue.add(task);
     }
 
     private void drainQueue() {
@@ -189,6 +280,7 @@ final class Dispatcher {
             openBatch = null;
         }
         tasks.forEach(Runnable::run);
+        deferred.releaseReady();
         session.flush();
         scheduleTick();
     }
@@ -202,27 +294,33 @@ final class Dispatcher {
 
     private void runTick() {
         isTickScheduled = false;
+        deferred.releaseExpired(System.nanoTime());
         session.onTick();
         scheduleTick();
     }
 
-    private record ResultFuture(LedgerOperation operation, CompletableFuture<Result> result) {}
+    private record ResultFuture(
+            LedgerOperation operation, @Nullable Runnable attemptCheck, CompletableFuture<Result> result) {}
 
     /** Single operations, each tagged with the index of its future. */
-    private final class FutureBatch implements ResultListener {
+    private final class FutureBatch implements ResultListener, PendingBatch.AttemptChecks {
         final OperationBatch operations = new OperationBatch();
         final List<ResultFuture> futures = new ArrayList<>();
         final RetrySchedule schedule;
-        private final long timeoutNanos;
 
-        FutureBatch(long timeoutNanos) {
-            this.timeoutNanos = timeoutNanos;
-            schedule = new RetrySchedule(System.nanoTime(), timeoutNanos);
+        FutureBatch(RetrySchedule schedule) {
+            this.schedule = schedule;
         }
 
-        boolean canAdd(long operationTimeoutNanos) {
+        @Override
+        public @Nullable Runnable findAttemptCheck(long tag) {
+            return futures.get((int) tag).attemptCheck;
+        }
+
+        boolean canAdd(RetrySchedule operationSchedule) {
             int count = operations.getCount();
-            return operationTimeoutNanos == timeoutNanos
+            return Math.abs(operationSchedule.getDeadlineNanos() - schedule.getDeadlineNanos())
+                            < MAX_DEADLINE_SKEW_NANOS
                     && count < FrameLimits.MAX_ITEMS
                     && operations.getByteCount(0, count) < PendingBatch.MAX_BYTES;
         }

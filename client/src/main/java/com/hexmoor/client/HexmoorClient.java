@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An asynchronous, thread-safe client of one cluster, with batching, gateway failover, deadlines and safe retries.
@@ -42,13 +43,14 @@ import java.util.function.Supplier;
  * <p>A submission's future always completes with a {@link Result}. Any other future may fail with a {@link
  * HexmoorException}. Futures complete on the client's I/O thread, so dependent actions must not block: waiting
  * there for another call throws IllegalStateException. A call blocks only while {@link
- * ClientOptions#maxPendingBytes()} is used up. An interrupt then refuses the operations that it has not yet queued.
+ * ClientOptions#maxPendingBytes()} is used up. An interrupt or its deadline then refuses the operations that it has not
+ * yet queued.
  */
 public final class HexmoorClient implements AutoCloseable {
     /** As a position: the sequencer's latest commit, which makes a read linearizable. */
     public static final long LATEST = Request.LATEST;
 
-    private static final ThreadLocal<Operation> SCRATCH = ThreadLocal.withInitial(Operation::new);
+    static final ThreadLocal<Operation> SCRATCH = ThreadLocal.withInitial(Operation::new);
 
     private final Dispatcher dispatcher;
     private final ClientOptions options;
@@ -109,6 +111,7 @@ public final class HexmoorClient implements AutoCloseable {
         return dispatcher.getSession().getPrincipal();
     }
 
+    /** Returns the ledgers that the client knows: after {@link #readPosition}, all that were added before that call. */
     public LedgerCodes getLedgers() {
         return dispatcher.getSession().getLedgers();
     }
@@ -120,32 +123,60 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** Submits a transfer, an account opening or an account update. Operations are sent in the order of the calls. */
     public CompletableFuture<Result> submit(LedgerOperation operation) {
+        return submit(operation, null);
+    }
+
+    /**
+     * Submits operation, and runs attemptCheck on the I/O thread before each attempt to send it. A {@link
+     * HexmoorException} from it ends the operation with that refusal, or as unknown if an earlier attempt may have been
+     * sequenced. This keeps an operation from being sent after an earlier one that it depends on has failed.
+     */
+    public CompletableFuture<Result> submit(LedgerOperation operation, @Nullable Runnable attemptCheck) {
         Operation encoded = SCRATCH.get();
         try {
             OperationMapper.fillOperation(operation, getLedgers(), encoded);
-            return dispatcher.submitOne(encoded, operation, timeoutNanos);
+            return dispatcher.submitOne(encoded, operation, attemptCheck, timeoutNanos);
         } catch (HexmoorException e) {
+            if (e.getCode() == ResultCode.UNKNOWN_LEDGER) {
+                var collector = new ResultCollector(List.of(operation), attemptCheck, dispatcher, timeoutNanos);
+                submitAfterRefresh(collector);
+                return collector.getFuture().thenApply(results -> results.get(0));
+            }
             return CompletableFuture.completedFuture(Result.fromFailure(operation.id(), e.getCode(), e.getMessage()));
         }
     }
 
     /** Submits independent operations in order, and returns their results in the same order. */
     public CompletableFuture<List<Result>> submitAll(List<? extends LedgerOperation> operations) {
-        var collector = new ResultCollector(List.copyOf(operations), dispatcher, timeoutNanos);
-        var batch = new OperationBatch();
-        Operation encoded = SCRATCH.get();
-        int index = 0;
+        var collector = new ResultCollector(List.copyOf(operations), null, dispatcher, timeoutNanos);
+        if (hasUnknownLedger(operations)) {
+            submitAfterRefresh(collector);
+        } else {
+            submitBatch(collector.encodeOperations(getLedgers(), null), collector);
+        }
+        return collector.getFuture();
+    }
+
+    private boolean hasUnknownLedger(List<? extends LedgerOperation> operations) {
+        LedgerCodes ledgers = getLedgers();
         for (LedgerOperation operation : operations) {
-            try {
-                OperationMapper.fillOperation(operation, getLedgers(), encoded);
-                batch.add(encoded, index);
-            } catch (HexmoorException e) {
+            for (String code : OperationMapper.listLedgerCodes(operation)) {
+                if (ledgers.findIndex(code) < 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void submitAfterRefresh(ResultCollector collector) {
+        try {
+            dispatcher.submitAfterRefresh(collector, timeoutNanos);
+        } catch (HexmoorException e) {
+            for (int index = 0; index < collector.getCount(); index++) {
                 collector.onFailure(index, e.getCode(), e.getMessage());
             }
-            index++;
         }
-        submitBatch(batch, collector);
-        return collector.getFuture();
     }
 
     /** The bulk API: submits a copy of batch, which the caller may reuse at once. */
@@ -280,8 +311,20 @@ public final class HexmoorClient implements AutoCloseable {
         return new LogReader(this, firstPosition, lastPosition);
     }
 
-    /** Creates a token; an empty scope makes it unscoped. Only this reply has the secret. */
+    /** Creates an unscoped token, which covers every account. Only this reply has the secret. */
+    public CompletableFuture<AccessToken> createToken(String principal, TokenRole role) {
+        return sendCreateToken(principal, role, List.of());
+    }
+
+    /** Creates a token for the accounts in scope, or fails with invalid_request if that is empty. */
     public CompletableFuture<AccessToken> createToken(String principal, TokenRole role, List<AccountRange> scope) {
+        return scope.isEmpty()
+                ? CompletableFuture.failedFuture(new HexmoorException(
+                        ResultCode.INVALID_REQUEST, "scope is empty; omit it to create an unscoped token"))
+                : sendCreateToken(principal, role, List.copyOf(scope));
+    }
+
+    private CompletableFuture<AccessToken> sendCreateToken(String principal, TokenRole role, List<AccountRange> scope) {
         return call(Reply.CreatedToken.class, () -> {
                     checkCount("scope", scope.size(), FrameLimits.MAX_SCOPE_RANGES);
                     List<ScopeRange> ranges = scope.stream()
@@ -322,10 +365,27 @@ public final class HexmoorClient implements AutoCloseable {
 
     private <T extends Reply> CompletableFuture<T> call(Class<T> replyType, Supplier<Request> createRequest) {
         try {
-            return dispatcher.sendRequest(createRequest.get(), timeoutNanos).thenApply(replyType::cast);
+            return sendWithCurrentLedgers(createRequest).thenApply(replyType::cast);
         } catch (HexmoorException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private CompletableFuture<Reply> sendWithCurrentLedgers(Supplier<Request> createRequest) {
+        try {
+            return dispatcher.sendRequest(createRequest.get(), timeoutNanos);
+        } catch (HexmoorException e) {
+            if (e.getCode() != ResultCode.UNKNOWN_LEDGER) {
+                throw e;
+            }
+        }
+        RetrySchedule schedule = dispatcher.startCall(timeoutNanos);
+        return dispatcher.refreshLedgers(timeoutNanos).thenCompose(failure -> {
+            if (failure != null) {
+                throw failure.createException();
+            }
+            return dispatcher.enqueueRequest(createRequest.get(), schedule);
+        });
     }
 
     private long getDefaultMinPosition() {

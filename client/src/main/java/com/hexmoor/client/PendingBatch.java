@@ -48,6 +48,12 @@ final class PendingBatch extends PendingCall {
         }
     }
 
+    /** Implemented by a listener whose operations may have an attemptCheck; see {@link HexmoorClient}. */
+    interface AttemptChecks {
+        @Nullable
+        Runnable findAttemptCheck(long tag);
+    }
+
     PendingBatch(OperationBatch operations, ResultListener listener, RetrySchedule schedule) {
         super(schedule);
         this.operations = operations;
@@ -92,6 +98,26 @@ final class PendingBatch extends PendingCall {
         return index >= 0 && index < states.length && (states[index] & IN_FLIGHT) != 0 ? index : -1;
     }
 
+    /** Completes the waiting operations whose attempt check throws, and returns whether there were any. */
+    boolean runAttemptChecks() {
+        int previousCount = remainingCount;
+        if (listener instanceof AttemptChecks checks) {
+            for (int index = 0; index < states.length; index++) {
+                Runnable check = isUnsent(index) ? checks.findAttemptCheck(operations.getTag(index)) : null;
+                try {
+                    if (check != null) {
+                        check.run();
+                    }
+                } catch (HexmoorException e) {
+                    completeWithRefusal(index, new Refusal(e.getCode(), e.getMessage()));
+                } catch (Throwable e) {
+                    completeWithRefusal(index, new Refusal(ResultCode.INVALID_REQUEST, "attemptCheck threw " + e));
+                }
+            }
+        }
+        return remainingCount < previousCount;
+    }
+
     /** Sends the waiting operations in order: one frame for each run of consecutive numbers. */
     @Override
     void sendUnsent(long nowNanos, Consumer<ByteWriter> send) {
@@ -131,7 +157,7 @@ final class PendingBatch extends PendingCall {
         markDone(index);
         try {
             listener.onOutcome(operations.getTag(index), outcome, position, timeMillis);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LOGGER.log(System.Logger.Level.ERROR, "ResultListener.onOutcome threw an exception", e);
         }
     }
@@ -213,7 +239,7 @@ final class PendingBatch extends PendingCall {
                     becomesUnknown
                             ? "an attempt may have been sequenced; then: " + refusal.message()
                             : refusal.message());
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LOGGER.log(System.Logger.Level.ERROR, "ResultListener.onFailure threw an exception", e);
         }
     }

@@ -54,9 +54,14 @@ final class SendQueue {
         resendCount = 0;
     }
 
-    void sendCalls(long nowNanos) {
+    /** Sends what the window allows. onRefused receives each batch of which an attempt check has completed a part. */
+    void sendCalls(long nowNanos, Consumer<PendingBatch> onRefused) {
         while (!calls.isEmpty() && connector.canSend()) {
-            removeHead().sendUnsent(nowNanos, connector::send);
+            PendingCall call = removeHead();
+            if (call instanceof PendingBatch batch && batch.runAttemptChecks()) {
+                onRefused.accept(batch);
+            }
+            call.sendUnsent(nowNanos, connector::send);
         }
     }
 

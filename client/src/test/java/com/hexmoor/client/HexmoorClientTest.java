@@ -3,7 +3,12 @@ package com.hexmoor.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Status;
@@ -11,9 +16,13 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,9 +38,13 @@ class HexmoorClientTest {
 
     @BeforeEach
     void connect() throws Exception {
+        connectClient(1);
+    }
+
+    private void connectClient(long maxPendingBytes) throws Exception {
         Duration timeout = Duration.ofMinutes(5);
         ClientOptions options = ClientOptions.DEFAULTS
-                .withMaxPendingBytes(1)
+                .withMaxPendingBytes(maxPendingBytes)
                 .withTimeout(timeout)
                 .withFailoverTimeout(timeout);
         CompletableFuture<HexmoorClient> connected = HexmoorClient.connect(gateways, executor, "token", options);
@@ -73,6 +86,118 @@ class HexmoorClientTest {
     }
 
     @Test
+    void closeRefusesABlockedSubmit() throws Exception {
+        var first = client.submit(createTransfer(1, "USD"));
+        var blocked =
+                new FutureTask<>(() -> client.submit(createTransfer(2, "USD")).join());
+        var caller = new Thread(blocked);
+        caller.start();
+        while (Arrays.stream(caller.getStackTrace())
+                .noneMatch(frame -> frame.getMethodName().equals("acquireBytes"))) {
+            Thread.sleep(5);
+        }
+
+        client.close();
+
+        assertThat(first.join().status()).isEqualTo(Status.UNKNOWN);
+        assertThat(blocked.get().status()).isEqualTo(Status.REFUSED);
+    }
+
+    @Test
+    void timeoutBoundsTheWaitForMemory() {
+        var first = client.submit(createTransfer(1, "USD"));
+
+        assertThat(client.withTimeout(Duration.ofMillis(50))
+                        .submitAll(createTransfers(25_000))
+                        .join())
+                .allMatch(result -> result.code() == ResultCode.OVERLOADED);
+        assertThat(first).isNotDone();
+    }
+
+    @Test
+    void errorFromAListenerStopsNoOtherDeadline() throws Exception {
+        connectClient(Long.MAX_VALUE);
+        var batch = new OperationBatch();
+        batch.add(new Operation().resetTransfer(0, 1).addLeg(0, 1, -1).addLeg(0, 2, 1), 0);
+        client.withTimeout(Duration.ofMillis(100)).submitBatch(batch, new ResultListener() {
+            @Override
+            public void onOutcome(long tag, int outcome, long position, long timeMillis) {}
+
+            @Override
+            public void onFailure(long tag, ResultCode code, String message) {
+                throw new AssertionError("thrown by the test's listener");
+            }
+        });
+
+        assertThat(client.withTimeout(Duration.ofSeconds(1))
+                        .submit(createTransfer(2, "USD"))
+                        .join()
+                        .status())
+                .isEqualTo(Status.UNKNOWN);
+    }
+
+    @Test
+    void attemptCheckPreventsAResend() throws Exception {
+        var isStopped = new AtomicBoolean();
+        CompletableFuture<Result> result = client.submit(createTransfer(1, "USD"), () -> {
+            if (isStopped.get()) {
+                throw new HexmoorException(ResultCode.OVERLOADED, "stopped");
+            }
+        });
+        FakeGateways.Link link = gateways.getLastLink();
+        executor.submit(() -> link.sendError(1, ErrorCode.LEDGER_UNAVAILABLE)).get();
+        isStopped.set(true);
+        while (!result.isDone()) {
+            executor.submit(link::answerResume).get();
+        }
+
+        assertThat(result.join().message()).isEqualTo("stopped");
+        assertThat(executor.submit(() -> link.receivedIds).get()).containsExactly(1L);
+    }
+
+    @Test
+    void addedLedgerIsLearnedBeforeARefusalAndKeepsTheCallOrder() throws Exception {
+        connectClient(Long.MAX_VALUE);
+        var single = client.submit(createTransfer(1, "CHF"));
+        var later = client.submit(createTransfer(2, "USD"));
+        var list = client.submitAll(List.of(createTransfer(3, "XXX"), createTransfer(4, "CHF")));
+        var read = client.readTotals("CHF");
+        Result expired = client.withTimeout(Duration.ofMillis(50))
+                .submit(createTransfer(5, "USD"))
+                .join();
+        FakeGateways.Link link = gateways.getLastLink();
+        assertThat(List.of(single, later, list, read)).noneMatch(CompletableFuture::isDone);
+
+        executor.submit(() -> {
+                    link.sendWelcome(List.of("USD", "CHF"));
+                    IntStream.range(0, 3).forEach(index -> link.sendReply(index, new Reply.Position(1)));
+                })
+                .get();
+        executor.submit(() -> link.receivedIds.forEach(link::sendCommit)).get();
+
+        assertThat(link.receivedIds).containsExactly(1L, 2L, 4L);
+        assertThat(expired.status()).isEqualTo(Status.REFUSED);
+        assertThat(single.join().isCommitted()).isTrue();
+        assertThat(list.join())
+                .extracting(Result::code)
+                .containsExactly(ResultCode.UNKNOWN_LEDGER, ResultCode.COMMITTED);
+        assertThat(link.requests.get(3).request()).isEqualTo(new Request.ReadTotals(Request.LATEST, 1, ""));
+    }
+
+    @Test
+    void ledgerIsNotReportedUnknownWithoutASequencer() throws Exception {
+        connectClient(Long.MAX_VALUE);
+        HexmoorClient view = client.withTimeout(Duration.ofMillis(50));
+
+        ResultCode code = view.submit(createTransfer(1, "CHF")).join().code();
+
+        assertThat(code).matches(ResultCode::isRetryable).returns(Status.REFUSED, ResultCode::getStatus);
+        assertThatThrownBy(() -> HexmoorClient.await(view.readAccount("CHF", 1)))
+                .isInstanceOfSatisfying(
+                        HexmoorException.class, e -> assertThat(e.getCode()).matches(ResultCode::isRetryable));
+    }
+
+    @Test
     void waitingInsideACallbackThrows() {
         CompletableFuture<Long> nested = client.submit(createTransfers(1).get(0))
                 .thenApply(unused -> client.readPosition().join());
@@ -95,9 +220,13 @@ class HexmoorClientTest {
         assertThat(ConflictLookups.addOriginal(conflict, List.of(rejected), 2)).isEqualTo(conflict);
     }
 
+    private static Transfer createTransfer(long id, String ledger) {
+        return Transfer.of(TransferId.of(id), ledger, 1, 2, 1);
+    }
+
     private static List<Transfer> createTransfers(int count) {
         return LongStream.rangeClosed(1, count)
-                .mapToObj(id -> Transfer.of(TransferId.of(id), "USD", 1, 2, 1))
+                .mapToObj(id -> createTransfer(id, "USD"))
                 .toList();
     }
 }

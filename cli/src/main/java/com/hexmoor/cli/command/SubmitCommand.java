@@ -50,12 +50,14 @@ public final class SubmitCommand extends ClientCommand {
     }
 
     private void submitLines(HexmoorClient client) {
+        var unfinishedLines = new UnfinishedLines(client::submit);
         CompletableFuture<Result> end = new CompletableFuture<>();
         try {
             try (TransferLines lines = new TransferLines(TextFiles.openReader(file), false)) {
                 for (ParsedOperation line = lines.readTransfer(); line != null; line = lines.readTransfer()) {
                     CompletableFuture<Result> result = switch (line) {
-                        case ParsedOperation.Valid valid -> client.submit(valid.operation());
+                        case ParsedOperation.Valid valid ->
+                            unfinishedLines.submitLine(lines.getLineNumber(), valid.operation());
                         case ParsedOperation.Refused refused -> CompletableFuture.completedFuture(refused.result());
                     };
                     pendingLines.put(new PendingLine(lines.getLineNumber(), result));

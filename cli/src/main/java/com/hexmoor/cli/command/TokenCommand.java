@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,8 @@ public final class TokenCommand {
                 paramLabel = "RANGE",
                 description =
                         "What the token may debit and read: USD, USD:1001 or USD:1000-1999 (default: everything).")
-        List<String> scope = new ArrayList<>();
+        @Nullable
+        List<String> scope;
 
         @Option(
                 names = "--secret-file",
@@ -54,12 +54,18 @@ public final class TokenCommand {
             super(DEFAULT_TIMEOUT_MILLIS);
         }
 
+        private AccessToken createToken(HexmoorClient client, @Nullable List<AccountRange> ranges) {
+            return HexmoorClient.await(
+                    ranges == null ? client.createToken(principal, role) : client.createToken(principal, role, ranges));
+        }
+
         @Override
         protected void runCommand(HexmoorClient client) throws IOException {
-            List<AccountRange> ranges =
-                    scope.stream().map(Arguments::parseAccountRange).toList();
+            List<AccountRange> ranges = scope == null
+                    ? null
+                    : scope.stream().map(Arguments::parseAccountRange).toList();
             if (secretFile == null) {
-                printTokens(List.of(HexmoorClient.await(client.createToken(principal, role, ranges))), true);
+                printTokens(List.of(createToken(client, ranges)), true);
                 return;
             }
             // The file comes first, so that a wrong path does not leave a token whose secret is lost.
@@ -67,7 +73,7 @@ public final class TokenCommand {
             Files.createFile(
                     secretFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             try {
-                AccessToken token = HexmoorClient.await(client.createToken(principal, role, ranges));
+                AccessToken token = createToken(client, ranges);
                 Files.writeString(secretFile, token.secret() + "\n");
                 printTokens(List.of(token), false);
             } finally {

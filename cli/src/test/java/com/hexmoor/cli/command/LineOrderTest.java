@@ -4,12 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.TransferId;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 
 class LineOrderTest {
+    @Test
+    void namesALineThatWasOvertakenAndNeverSequenced() {
+        var diagnostics = new StringWriter();
+        var order = new LineOrder(new PrintWriter(diagnostics));
+        order.checkResult(1, Result.fromFailure(TransferId.of(1), ResultCode.LEDGER_UNAVAILABLE, "unavailable"));
+        order.checkResult(2, Result.fromOutcome(TransferId.of(2), Outcome.COMMITTED, 10, 0));
+
+        assertThat(diagnostics.toString().lines())
+                .containsExactly("warning: line 1 was refused, so line 2 was sequenced before it");
+    }
+
     @Test
     void namesOnlyTheLineThatWasSequencedLate() {
         var diagnostics = new StringWriter();

@@ -36,6 +36,20 @@ public final class OperationMapper {
         }
     }
 
+    /** Returns the ledger codes that source names, as written and with repeats. */
+    public static List<String> listLedgerCodes(LedgerOperation source) {
+        if (source instanceof Transfer transfer) {
+            List<String> codes = new ArrayList<>();
+            transfer.legs().forEach(leg -> codes.add(leg.ledger()));
+            transfer.conditions().forEach(condition -> codes.add(condition.ledger()));
+            return codes;
+        }
+        if (source instanceof AccountOpening opening) {
+            return List.of(opening.ledger());
+        }
+        return source instanceof AccountUpdate update ? List.of(update.ledger()) : List.of();
+    }
+
     public static LedgerOperation createValue(Operation source, LedgerCodes ledgers) {
         return switch (source.type) {
             case TRANSFER -> createTransfer(source, ledgers);

@@ -103,7 +103,12 @@ final class ApiHandlers {
 
     private static CompletableFuture<FullHttpResponse> updateAccount(ApiRequest request, byte[] body) {
         var update = OperationJson.parseUpdate(body, request.getLedger(), request.getAccount());
-        return respondWithValue(request.client().submit(update), JsonOutput::writeResult);
+        return respondWithValue(request.client().submit(update), (json, result) -> {
+            if (result.code() == ResultCode.UNKNOWN_LEDGER) {
+                throw new HexmoorException(result.code(), String.valueOf(result.message()));
+            }
+            json.writeResult(result);
+        });
     }
 
     private static CompletableFuture<FullHttpResponse> readBalances(ApiRequest request, byte[] body) {
@@ -251,7 +256,10 @@ final class ApiHandlers {
     private static CompletableFuture<FullHttpResponse> createToken(ApiRequest request, byte[] body) {
         RequestJson.TokenRequest token = RequestJson.parseTokenRequest(body);
         return respondWithValue(
-                request.client().createToken(token.principal(), token.role(), token.scope()), JsonOutput::writeToken);
+                token.scope().isEmpty()
+                        ? request.client().createToken(token.principal(), token.role())
+                        : request.client().createToken(token.principal(), token.role(), token.scope()),
+                JsonOutput::writeToken);
     }
 
     private static CompletableFuture<FullHttpResponse> listTokens(ApiRequest request) {

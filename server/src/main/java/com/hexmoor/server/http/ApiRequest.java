@@ -3,6 +3,7 @@ package com.hexmoor.server.http;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.json.JsonOutput.ValueWriter;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
@@ -88,9 +89,9 @@ record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExch
         return Objects.requireNonNull(parameters.get(name), name);
     }
 
-    /** Returns the path's ledger code in canonical form, or throws unknown_ledger. */
+    /** Returns the path's ledger code in canonical form. The client checks that it exists. */
     String getLedger() {
-        return client.getLedgers().getCode(client.getLedgers().getIndex(getString("ledger")));
+        return LedgerCodes.normalize(getString("ledger"));
     }
 
     long getAccount() {

@@ -16,7 +16,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -64,9 +63,8 @@ final class HttpScenarios {
         durationSeconds = context.options.getDurationSeconds(15);
         try (HexmoorClient admin = HexmoorClient.connect(config)) {
             ledgers = admin.getLedgers();
-            noisyToken = Objects.requireNonNull(admin.createToken("noisy", TokenRole.TRANSFER, List.of())
-                    .join()
-                    .secret());
+            noisyToken = Objects.requireNonNull(
+                    admin.createToken("noisy", TokenRole.TRANSFER).join().secret());
         }
     }
 

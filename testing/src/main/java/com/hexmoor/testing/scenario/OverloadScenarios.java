@@ -98,9 +98,8 @@ final class OverloadScenarios {
         long capacity = findCapacity(quiet, mix);
         ClientConfig noisy;
         try (HexmoorClient admin = HexmoorClient.connect(quiet)) {
-            noisy = quiet.withToken(Objects.requireNonNull(admin.createToken("noisy", TokenRole.TRANSFER, List.of())
-                    .join()
-                    .secret()));
+            noisy = quiet.withToken(Objects.requireNonNull(
+                    admin.createToken("noisy", TokenRole.TRANSFER).join().secret()));
         }
         long idKey = createIdKey();
         checkQuietMember("new ids", quiet, mix, () -> sendTransfers(noisy, mix, idKey, options.rate));

@@ -199,6 +199,12 @@ class ClientCommandsTest {
     }
 
     @Test
+    void scopeWithoutARangeCreatesNoToken() {
+        runCommand("token", "create", "--principal=empty-scope", "--role=transfer", "--scope=,")
+                .assertFailure("scope is empty");
+    }
+
+    @Test
     void wrongArgumentsGetOneLineThatNamesTheCause() {
         runCommand("balance", "USD-1").assertFailure("expected an account such as USD:1001");
         runCommand("balance", "XXX:1").assertFailure("ledger 'XXX' does not exist");

@@ -1,0 +1,100 @@
+package com.hexmoor.cli.command;
+
+import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerCodes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.OperationMapper;
+import com.hexmoor.protocol.model.Result;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.TransferId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines that ended as unknown or with a retryable refusal. No later line on one of their ledgers is sent or resent,
+ * because it could be rejected permanently for lack of their effect. A repeat of such a line takes its turn.
+ */
+final class UnfinishedLines {
+    private record Key(@Nullable TransferId id, List<String> ledgers) {}
+
+    private static final class Line {
+        final long lineNumber;
+        final ResultCode code;
+
+        /** The number of the line that repeats this one and awaits its result, or Long.MAX_VALUE. */
+        long repeatLineNumber = Long.MAX_VALUE;
+
+        Line(long lineNumber, ResultCode code) {
+            this.lineNumber = lineNumber;
+            this.code = code;
+        }
+    }
+
+    private final BiFunction<LedgerOperation, Runnable, CompletableFuture<Result>> submitOperation;
+    private final Map<Key, Line> linesByKey = new HashMap<>();
+    private final Map<String, NavigableMap<Long, Line>> linesByLedger = new HashMap<>();
+
+    /** submitOperation takes an operation and its attempt check. */
+    UnfinishedLines(BiFunction<LedgerOperation, Runnable, CompletableFuture<Result>> submitOperation) {
+        this.submitOperation = submitOperation;
+    }
+
+    /** One thread submits all lines, in order. */
+    CompletableFuture<Result> submitLine(long lineNumber, LedgerOperation operation) {
+        var key = new Key(
+                operation.id(),
+                OperationMapper.listLedgerCodes(operation).stream()
+                        .map(LedgerCodes::normalize)
+                        .sorted()
+                        .distinct()
+                        .toList());
+        return submitOperation
+                .apply(operation, () -> checkAttempt(lineNumber, key))
+                .thenApply(result -> {
+                    recordResult(lineNumber, key, result.code());
+                    return result;
+                });
+    }
+
+    private synchronized void checkAttempt(long lineNumber, Key key) {
+        if (linesByKey.isEmpty()) {
+            return;
+        }
+        Line original = linesByKey.get(key);
+        long firstLineNumber = original == null ? lineNumber : Math.min(lineNumber, original.lineNumber);
+        for (String ledger : key.ledgers()) {
+            for (Line earlier : getLines(ledger).headMap(firstLineNumber).values()) {
+                if (earlier.repeatLineNumber > lineNumber) {
+                    throw new HexmoorException(
+                            earlier.code == ResultCode.TIMEOUT ? ResultCode.LEDGER_UNAVAILABLE : earlier.code,
+                            "line " + earlier.lineNumber + " precedes it on ledger " + ledger
+                                    + " and has no final result; submit that line again first");
+                }
+            }
+        }
+        if (original != null) {
+            original.repeatLineNumber = Math.min(original.repeatLineNumber, lineNumber);
+        }
+    }
+
+    private synchronized void recordResult(long lineNumber, Key key, ResultCode code) {
+        if (code.isRetryable()) {
+            Line line = linesByKey.computeIfAbsent(key, _ -> new Line(lineNumber, code));
+            line.repeatLineNumber = Long.MAX_VALUE;
+            key.ledgers().forEach(ledger -> getLines(ledger).put(line.lineNumber, line));
+        } else if (linesByKey.containsKey(key)) {
+            Line line = linesByKey.remove(key);
+            key.ledgers().forEach(ledger -> getLines(ledger).remove(line.lineNumber));
+        }
+    }
+
+    private NavigableMap<Long, Line> getLines(String ledger) {
+        return linesByLedger.computeIfAbsent(ledger, _ -> new TreeMap<>());
+    }
+}
