@@ -1,0 +1,30 @@
+# An import opened 250 for `250,000`
+
+Found by a model's independent test of the clients.
+
+## Symptom
+
+With a last column `notes`, the row `USD,2,250,000,500,` opened a balance of 250 and a limit of 0, and the command exited 0.
+
+## Cause
+
+The only check for shifted fields was a surplus field that is not empty. An ignored last column absorbs the shift.
+
+## Fix
+
+Any shift moves a number past the last numeric column. `ShiftDetector` refuses such a row if the header or any other row has fewer
+fields, or if a short number is followed by `000`.
+
+Two simpler rules were considered and dropped. Refusing every row with surplus empty fields refuses ordinary files with trailing
+separators, and misses rows that omit their last field. Refusing leading zeros refuses zero-padded exports.
+
+A file in which every row has exactly the header's fields, such as `USD,2,250,500,100` under a last column `branch`, is read as
+written. Nothing distinguishes it from a correct file.
+
+## Cost
+
+A file with rows of unequal length and a numeric ignored column is now refused, with the cause.
+
+## Test
+
+`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its six cases of split amounts fail without the fix.
