@@ -32,6 +32,11 @@ public record ClusterConfig(UUID clusterId, Layout layout, String adminTokenHash
         return layout.getNode(id);
     }
 
+    /** Returns the text from which nodes derive the key of their hashes. It must never be sent to a client. */
+    public String getHashSecret() {
+        return settings.getString("hash_secret", adminTokenHash);
+    }
+
     public ClusterConfig withLayout(Layout newLayout) {
         return new ClusterConfig(clusterId, newLayout, adminTokenHash, settings);
     }

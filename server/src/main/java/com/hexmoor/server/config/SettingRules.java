@@ -89,6 +89,7 @@ final class SettingRules {
         addRange("history_scrub_bytes_per_second", 0, MAX_LONG);
         addRange("history_scrub_pause_millis", 1, MAX_INT);
         addRange("history_segment_bytes", 1, 1 << 30);
+        RULES.put("hash_secret", new Rule("64 hexadecimal digits", value -> value.matches("\\p{XDigit}{64}")));
         addRange("id_buffer_entries", 1, 1 << 26);
         addRange("id_interval_limit", 1, 1 << 20);
         addRange("id_memory_percent", 1, 80);

@@ -78,7 +78,7 @@ public final class LedgerEngine {
         this.accounts = accounts;
         captures = new AccountCaptures(accounts);
         this.history = history;
-        idKeys = new IdKeys(runtime.getCluster().clusterId().getLeastSignificantBits());
+        idKeys = new IdKeys(idIndex.getHasher());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
         long hashRangePositions = 1L << hashRangeBits;
 

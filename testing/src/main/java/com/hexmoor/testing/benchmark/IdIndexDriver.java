@@ -3,6 +3,7 @@ package com.hexmoor.testing.benchmark;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.ids.IdCheckListener;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.storage.ids.IdKey;
@@ -99,8 +100,17 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
 
     @Override
     public Matcher getMatcher() {
-        return (position, key, _) ->
-                key.hash() == hashId(position) ? new Original(position, 0, Outcome.COMMITTED, true) : null;
+        return new Matcher() {
+            @Override
+            public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
+                return key.hash() == hashId(position) ? new Original(position, 0, Outcome.COMMITTED, true) : null;
+            }
+
+            @Override
+            public long hashRecordKey(long position, SipHash hasher) {
+                throw new IllegalStateException("the benchmark has no files of format version 2");
+            }
+        };
     }
 
     @Override

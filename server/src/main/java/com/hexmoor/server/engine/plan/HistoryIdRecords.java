@@ -1,6 +1,7 @@
 package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
@@ -15,6 +16,11 @@ public final class HistoryIdRecords implements IdRecords {
         @Override
         public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
             return matcher.matchRecord(scanner.readRecord(position), key, payload);
+        }
+
+        @Override
+        public long hashRecordKey(long position, SipHash hasher) {
+            return matcher.hashRecordKey(scanner.readRecord(position), hasher);
         }
 
         @Override
@@ -48,9 +54,18 @@ public final class HistoryIdRecords implements IdRecords {
 
     @Override
     public Matcher getMatcher() {
-        return (position, key, payload) -> {
-            history.read(position, record);
-            return nodeMatcher.matchRecord(record, key, payload);
+        return new Matcher() {
+            @Override
+            public @Nullable Original matchRecord(long position, IdKey key, byte[] payload) {
+                history.read(position, record);
+                return nodeMatcher.matchRecord(record, key, payload);
+            }
+
+            @Override
+            public long hashRecordKey(long position, SipHash hasher) {
+                history.read(position, record);
+                return nodeMatcher.hashRecordKey(record, hasher);
+            }
         };
     }
 

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
@@ -17,10 +18,7 @@ final class RecordMatcher {
 
     /** Returns record as the original of payload, or null if it claims another key. */
     IdRecords.@Nullable Original matchRecord(HistoryRecord record, IdKey key, byte[] payload) {
-        long principal = reader.wrap(record.bytes, record.payloadOffset, record.payloadLength)
-                .readVarint();
-        OperationCodec.decode(reader, decoded);
-        if (IdKeys.getSpace(principal, decoded) != key.space()
+        if (decodeRecord(record) != key.space()
                 || decoded.idHigh != key.high()
                 || IdKeys.getLow(decoded) != key.low()) {
             return null;
@@ -38,6 +36,18 @@ final class RecordMatcher {
                 record.bytes,
                 findBodyOffset(record.bytes, record.payloadOffset, record.payloadLength),
                 record.payloadOffset + record.payloadLength);
+    }
+
+    long hashRecordKey(HistoryRecord record, SipHash hasher) {
+        return hasher.hashLongs(decodeRecord(record), decoded.idHigh, IdKeys.getLow(decoded));
+    }
+
+    /** Returns the space of the decoded operation. */
+    private long decodeRecord(HistoryRecord record) {
+        long principal = reader.wrap(record.bytes, record.payloadOffset, record.payloadLength)
+                .readVarint();
+        OperationCodec.decode(reader, decoded);
+        return IdKeys.getSpace(principal, decoded);
     }
 
     private int findBodyOffset(byte[] bytes, int offset, int length) {

@@ -1,16 +1,18 @@
 package com.hexmoor.server.engine.rules;
 
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.storage.SipHash;
+import com.hexmoor.server.storage.ids.Version2Hash;
 
 /**
  * The keys that operations claim. Transfers and updates claim (principal, id). An open claims the account number, and
  * the creation of the ledger a key of its own, whoever the principal is.
  *
- * @param salt keeps a client from choosing ids that collide in the index
+ * @param hasher has a secret key, which keeps a client from choosing ids that collide in the index
  */
-public record IdKeys(long salt) {
+public record IdKeys(SipHash hasher) {
     public long hashKey(long space, long high, long low) {
-        return mix(mix(mix(space + salt) ^ high) ^ low);
+        return hasher.hashLongs(space, high, low);
     }
 
     /** Returns principal for an operation with an id, and a negative number for each other type. */
@@ -27,8 +29,6 @@ public record IdKeys(long salt) {
 
     /** A bijective 64-bit finalizer. Stored hashes depend on it. */
     public static long mix(long value) {
-        long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
-        mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
-        return mixed ^ mixed >>> 32;
+        return Version2Hash.mixBits(value);
     }
 }

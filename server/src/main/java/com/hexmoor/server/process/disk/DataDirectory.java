@@ -31,9 +31,9 @@ import java.util.stream.Stream;
  * to file contents cannot change them.
  */
 public final class DataDirectory implements Disk, AutoCloseable {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
-    private static final int MIGRATED_VERSION = 1;
+    private static final int OLDEST_VERSION = 1;
     private static final Pattern MARKER = Pattern.compile("hexmoor\\.v([0-9]{1,9})\\.([^.]+)\\.([^.]+)\\.lock");
 
     /** A killed predecessor holds the lock until the kernel has freed its memory. */
@@ -55,11 +55,10 @@ public final class DataDirectory implements Disk, AutoCloseable {
         this.root = root.toAbsolutePath().normalize();
         this.onFatalError = onFatalError;
         createDirectories(this.root);
-        checkOwner(clusterId, nodeId);
+        int storedVersion = checkOwner(clusterId, nodeId);
         Path markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
-        Path migratedMarker =
-                this.root.resolve("hexmoor.v" + MIGRATED_VERSION + "." + clusterId + "." + nodeId + ".lock");
-        boolean isMigrated = readAttributes(migratedMarker).isPresent();
+        Path migratedMarker = this.root.resolve("hexmoor.v" + storedVersion + "." + clusterId + "." + nodeId + ".lock");
+        boolean isMigrated = storedVersion != FORMAT_VERSION;
         marker = isMigrated
                 ? FileChannel.open(migratedMarker, StandardOpenOption.WRITE)
                 : FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -149,7 +148,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
         marker.close();
     }
 
-    private void checkOwner(UUID clusterId, String nodeId) throws IOException {
+    /** Returns the directory's format version, which is the current one if it is empty. */
+    private int checkOwner(UUID clusterId, String nodeId) throws IOException {
         List<String> names = listNames(root).stream()
                 .filter(name -> !name.equals("lost+found") && !name.startsWith("."))
                 .toList();
@@ -160,7 +160,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
         }
         for (Matcher found : markers) {
             int version = Integer.parseInt(found.group(1));
-            if (version != FORMAT_VERSION && version != MIGRATED_VERSION) {
+            if (version < OLDEST_VERSION || version > FORMAT_VERSION) {
                 throw refuse(
                         "has format version " + found.group(1) + " but this release reads version " + FORMAT_VERSION);
             }
@@ -171,6 +171,9 @@ public final class DataDirectory implements Disk, AutoCloseable {
                 throw refuse("belongs to node " + found.group(3) + ", not to node " + nodeId);
             }
         }
+        return markers.isEmpty()
+                ? FORMAT_VERSION
+                : Integer.parseInt(markers.getFirst().group(1));
     }
 
     private void acquireLock() throws IOException {

@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.recovery;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.ids.IdFileVerifier;
 
 /** A store of a replica, which has a directory of its own in each generation. */
 public enum ReplicaPart {
@@ -16,6 +17,10 @@ public enum ReplicaPart {
     public void verifyFile(DiskFile file, String path, boolean isCanonical) {
         if (this == HISTORY) {
             History.verifySnapshotFile(file, path, isCanonical);
+            return;
+        }
+        if (this == IDS) {
+            IdFileVerifier.verifyFile(file, path);
             return;
         }
         for (long fileOffset = 0; fileOffset < file.getSize(); ) {

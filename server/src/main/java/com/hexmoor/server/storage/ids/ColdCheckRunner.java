@@ -58,13 +58,15 @@ final class ColdCheckRunner {
         this.records = records;
         this.sealedFiles = sealedFiles;
         partitionPositions = limits.partitionPositions();
-        var summaries = new SummaryCache(limits.summaryCacheBytes());
-        local = createPool(Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+        var summaries = new LruCache<>(limits.summaryCacheBytes(), IdSummary::estimateHeapBytes);
+        var collisions = new LruCache<>(getMaxLookupBytes(), CollidingIds::estimateHeapBytes);
+        local = createPool(
+                Policy.LOCAL, "id-check", () -> new ColdSearch(directory, sealedFiles, summaries, collisions, null, 0));
         int maxRangePageCount = Math.clamp(runtime.getMemoryBytes() >> 21, 16, 1024);
         archived = createPool(
                 Policy.ARCHIVE,
                 "id-archive-check",
-                () -> new ColdSearch(directory, sealedFiles, summaries, archive, maxRangePageCount));
+                () -> new ColdSearch(directory, sealedFiles, summaries, collisions, archive, maxRangePageCount));
         cache = new LookupCache(getMaxLookupBytes());
     }
 

@@ -3,12 +3,14 @@ package com.hexmoor.server.storage.ids;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +44,15 @@ final class ColdChecks {
         this.claimId = claimId;
     }
 
-    void decode(ByteReader in) {
+    static List<ColdCheck> decode(ByteReader in, UnaryOperator<IdKey> convertKey) {
+        List<ColdCheck> checks = new ArrayList<>();
         while (in.readBoolean()) {
             var key = new IdKey(in.readLong(), in.readSignedVarint(), in.readLong(), in.readLong());
-            var check = new ColdCheck(key, in.readVarint(), in.readSizedBytes(), null);
+            var check = new ColdCheck(convertKey.apply(key), in.readVarint(), in.readSizedBytes(), null);
             check.mayBeFiltered = true;
-            add(check);
+            checks.add(check);
         }
+        return checks;
     }
 
     /** {@link #startAdded} must have run since the last addition. */
@@ -178,8 +182,12 @@ final class ColdChecks {
         if (original == null || original.outcome() != Outcome.UNDECIDED) {
             return true;
         }
+        if (check.isOriginalSealed) {
+            throw new CorruptDataException("the sealed record at position=" + original.position() + " has no outcome");
+        }
         check.setOriginalPosition(original.position());
         if (records.isSealed(original.position())) {
+            check.isOriginalSealed = true;
             runner.add(check);
             return false;
         }

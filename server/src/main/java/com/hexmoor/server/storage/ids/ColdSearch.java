@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +21,11 @@ final class ColdSearch {
 
     private final IdDirectory directory;
     private final SealedFiles sealedFiles;
-    private final SummaryCache summaries;
+    private final LruCache<IdSummary> summaries;
+    private final LruCache<CollidingIds> collisions;
+    /** The checks of a batch also share the collisions that are too large for the cache. */
+    private final Map<String, CollidingIds> batchCollisions = new HashMap<>();
+
     private final @Nullable IdArchive archive;
 
     /** The most pages that one request to the archive reads. */
@@ -32,13 +37,15 @@ final class ColdSearch {
     ColdSearch(
             IdDirectory directory,
             SealedFiles sealedFiles,
-            SummaryCache summaries,
+            LruCache<IdSummary> summaries,
+            LruCache<CollidingIds> collisions,
             @Nullable IdArchive archive,
             int maxRangePageCount) {
         this.maxRangePageCount = maxRangePageCount;
         this.directory = directory;
         this.sealedFiles = sealedFiles;
         this.summaries = summaries;
+        this.collisions = collisions;
         this.archive = archive;
     }
 
@@ -64,13 +71,14 @@ final class ColdSearch {
         }
         for (ColdCheck check : checks) {
             if (check.state == ColdCheck.State.SEARCH || isSatisfied(check)) {
-                check.state = check.candidates.length == 0 ? ColdCheck.State.DONE : ColdCheck.State.MATCH;
+                check.state = check.hasCandidates() ? ColdCheck.State.MATCH : ColdCheck.State.DONE;
             }
         }
+        batchCollisions.clear();
     }
 
     private static boolean isSatisfied(ColdCheck check) {
-        return check.candidates.length > 0 && !check.isExhaustive;
+        return check.hasCandidates() && !check.isExhaustive;
     }
 
     private static List<ColdCheck> select(List<ColdCheck> checks, Predicate<ColdCheck> isSelected) {
@@ -160,7 +168,7 @@ final class ColdSearch {
         IdFile file = openLocalCopy(name);
         if (file != null) {
             try {
-                return decodeSealedSummary(name, file.readAll());
+                return decodeSummary(name.text(), file.readAll());
             } finally {
                 file.release();
             }
@@ -169,7 +177,7 @@ final class ColdSearch {
             return null;
         }
         try {
-            return decodeSealedSummary(name, archive.readAll(name));
+            return decodeSummary(name.text(), archive.readAll(name));
         } catch (ArchiveException | CorruptDataException exception) {
             archive.reportFailure(exception);
             return null;
@@ -182,14 +190,6 @@ final class ColdSearch {
             throw new CorruptDataException("file " + name.text() + " is missing, and is not archived");
         }
         return file;
-    }
-
-    private IdSummary decodeSealedSummary(SealedName name, byte[] bytes) {
-        if (!name.matchesContent(
-                (offset, target, length) -> System.arraycopy(bytes, (int) offset, target, 0, length), bytes.length)) {
-            throw new CorruptDataException("file " + name.text() + " does not match its hash");
-        }
-        return decodeSummary(name.text(), bytes);
     }
 
     private IdSummary decodeSummary(String name, byte[] bytes) {
@@ -230,18 +230,36 @@ final class ColdSearch {
         }
     }
 
-    private static long getPage(IdLayout layout, ColdCheck check) {
-        return (check.key.hash() >>> IdSource.KEY_SHIFT) / layout.pageKeySpan;
+    private long getKey(IdLayout layout, ColdCheck check) {
+        IdKey key = check.key;
+        long hash = layout.isKeyed ? key.hash() : directory.version2Hash.hashKey(key.space(), key.high(), key.low());
+        return hash >>> IdSource.KEY_SHIFT;
+    }
+
+    private long getPage(IdLayout layout, ColdCheck check) {
+        return getKey(layout, check) / layout.pageKeySpan;
     }
 
     private void searchPages(IdLayout.PageReader reader, String name, IdLayout layout, List<ColdCheck> checks) {
         for (ColdCheck check : checks) {
-            long key = check.key.hash() >>> IdSource.KEY_SHIFT;
-            entries.count = 0;
-            readCount += layout.readRange(reader, name, key, key + 1, entries);
-            for (int index = 0; index < entries.count; index++) {
-                check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
+            long key = getKey(layout, check);
+            String collisionName = layout.isKeyed ? null : name + "/" + key;
+            CollidingIds colliding =
+                    collisionName == null ? null : batchCollisions.computeIfAbsent(collisionName, collisions::get);
+            if (colliding == null) {
+                entries.count = 0;
+                readCount += layout.readRange(reader, name, key, key + 1, entries);
+                if (collisionName == null || entries.count < CollidingIds.MIN_COUNT) {
+                    for (int index = 0; index < entries.count; index++) {
+                        check.addCandidate(entries.values[index] >>> IdSource.TAG_BITS);
+                    }
+                    continue;
+                }
+                colliding = new CollidingIds(entries, directory.hasher);
+                batchCollisions.put(collisionName, colliding);
+                collisions.put(collisionName, colliding);
             }
+            check.addCollisions(colliding);
         }
     }
 }

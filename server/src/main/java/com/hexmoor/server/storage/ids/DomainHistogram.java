@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.storage.SipHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +80,7 @@ final class DomainHistogram {
     }
 
     final long domain;
+    private final SipHash hasher;
 
     private @Nullable Bucket[] table = new Bucket[4];
     private int bucketCount;
@@ -88,13 +90,14 @@ final class DomainHistogram {
     /** The bucket count at which to look for buckets that add no information. */
     private int compactionBucketCount = 4 * SEQUENCE_BUCKET_COUNT;
 
-    DomainHistogram(long domain, int initialShift) {
+    DomainHistogram(long domain, int initialShift, SipHash hasher) {
+        this.hasher = hasher;
         this.domain = domain;
         setShift(IdKey.isRandomDomain(domain) ? ID_BITS : initialShift);
     }
 
-    static DomainHistogram decode(ByteReader in) {
-        var histogram = new DomainHistogram(in.readSignedVarint(), in.readVarintAsInt());
+    static DomainHistogram decode(ByteReader in, SipHash hasher) {
+        var histogram = new DomainHistogram(in.readSignedVarint(), in.readVarintAsInt(), hasher);
         List<Bucket> buckets = new ArrayList<>();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             long firstPosition = in.readVarint();
@@ -231,8 +234,7 @@ final class DomainHistogram {
 
     /** Returns the slot of the id's bucket, or the free slot for it. */
     private int findSlot(long high, long low) {
-        long hash = (high & highMask) + (low & lowMask) * 0xD6E8FEB86659FD93L;
-        int slot = (int) (((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(table.length - 1));
+        int slot = (int) hasher.hashLongs(domain, high & highMask, low & lowMask) & (table.length - 1);
         for (Bucket bucket = table[slot]; bucket != null; bucket = table[slot]) {
             if ((((bucket.minHigh ^ high) & highMask) | ((bucket.minLow ^ low) & lowMask)) == 0) {
                 break;

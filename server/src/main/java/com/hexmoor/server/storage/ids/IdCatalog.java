@@ -1,6 +1,5 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,15 +15,6 @@ record IdCatalog(IdIntervals intervals, List<IdFile> openSummaries) {
     static final IdCatalog EMPTY = new IdCatalog(IdIntervals.EMPTY, List.of());
 
     private static final int FAN_OUT = 8;
-
-    static IdCatalog decode(ByteReader in, IdDirectory directory) {
-        IdIntervals intervals = IdIntervals.decode(in);
-        List<IdFile> openSummaries = new ArrayList<>();
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            openSummaries.add(directory.openLiveFile(in.readString()));
-        }
-        return new IdCatalog(intervals, openSummaries);
-    }
 
     void encode(ByteWriter out) {
         intervals.encode(out);
@@ -55,13 +45,14 @@ record IdCatalog(IdIntervals intervals, List<IdFile> openSummaries) {
             }
             children.add(carried);
             carried = null;
-            String name = uniqueName + "-" + level;
             if (children.size() == FAN_OUT) {
-                carried = sealSummary(children, intervalLimit, directory, name);
+                carried = sealSummary(children, intervalLimit, directory, uniqueName + ".tmp");
                 createdFiles.add(directory.openFile(carried.name().text()));
                 children.clear();
             }
-            summaries.add(writeSummary(children, directory, name));
+            byte[] content = new IdSummary(children).encode();
+            summaries.add(
+                    writeSummary(content, directory, IdFileVerifier.getOpenSummaryName(uniqueName, content, level)));
             createdFiles.add(summaries.getLast());
         }
         openSummaries.stream().skip(summaries.size()).forEach(summaries::add);
@@ -70,7 +61,7 @@ record IdCatalog(IdIntervals intervals, List<IdFile> openSummaries) {
 
     private static IdSummary.Child sealSummary(
             List<IdSummary.Child> children, int intervalLimit, IdDirectory directory, String temporaryName) {
-        IdFile file = writeSummary(children, directory, temporaryName);
+        IdFile file = writeSummary(new IdSummary(children).encode(), directory, temporaryName);
         var name = SealedName.create(
                 children.getFirst().name().getFirstPosition(),
                 children.getLast().name().getLastPosition(),
@@ -84,8 +75,7 @@ record IdCatalog(IdIntervals intervals, List<IdFile> openSummaries) {
         return new IdSummary.Child(name, IdIntervals.cover(parts, intervalLimit), null);
     }
 
-    private static IdFile writeSummary(List<IdSummary.Child> children, IdDirectory directory, String name) {
-        byte[] bytes = new IdSummary(children).encode();
+    private static IdFile writeSummary(byte[] bytes, IdDirectory directory, String name) {
         IdFile file = directory.createFile(name);
         file.handle.write(0, bytes, 0, bytes.length);
         return file;

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.DiskReserve;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.StorageQueue;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class IdDirectory {
     /** Runs the tasks that write files. */
     final StorageQueue queue;
+    // The hashes of the files with and without {@link IdLayout#isKeyed}.
+    final SipHash hasher;
+    final Version2Hash version2Hash;
 
     private final StorageQueue syncQueue;
     private final NodeRuntime runtime;
@@ -36,7 +40,9 @@ final class IdDirectory {
     private List<String> lastManifestNames = List.of();
     private List<String> confirmedNames = List.of();
 
-    IdDirectory(NodeRuntime runtime, String path) {
+    IdDirectory(NodeRuntime runtime, String path, SipHash hasher) {
+        this.hasher = hasher;
+        version2Hash = new Version2Hash(runtime.getCluster().clusterId().getLeastSignificantBits());
         this.runtime = runtime;
         this.path = path;
         disk = runtime.getDisk();
@@ -45,9 +51,14 @@ final class IdDirectory {
         syncQueue = new StorageQueue(runtime, "id-sync");
     }
 
-    /** Returns a name that no other file has had, on any replica. */
-    String createName(String extension) {
-        return "%016x.%s".formatted(runtime.getRandom().nextLong(), extension);
+    /** Returns the start of a name that no other file has had, on any replica. */
+    String createNamePrefix() {
+        return "%016x".formatted(runtime.getRandom().nextLong());
+    }
+
+    /** Returns the fileId for the layout of a new run. */
+    int createFileId() {
+        return runtime.getRandom().nextInt();
     }
 
     /** Creates a file from a task. */

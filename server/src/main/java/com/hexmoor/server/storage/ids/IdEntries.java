@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
 /** A reusable list of (key, value) pairs, for one thread at a time. */
 final class IdEntries {
     private static final int MAX_RADIX_BITS = 10;
+    private static final int MAX_MOVES_PER_ENTRY = 32;
 
     long[] keys = new long[0];
     long[] values = new long[0];
@@ -56,11 +57,26 @@ final class IdEntries {
     /**
      * Sorts the entries from startIndex on, whose keys are in [fromKey, toKey), by key and then by value. Keys are
      * uniform, so two radix passes over their leading bits leave only a few neighbors for the insertion sort.
+     * Clustered keys of format version 2 get passes over all their bits instead, which leave equal keys in any order.
      */
     void sort(int startIndex, long fromKey, long toKey) {
         int radixBits = Math.min(IdLayout.countBits(count - startIndex) / 2 + 3, MAX_RADIX_BITS);
         int highShift = Math.max(radixBits, IdLayout.countBits(toKey - fromKey - 1) - radixBits);
-        int lowShift = highShift - radixBits;
+        sortByDigits(startIndex, fromKey, highShift - radixBits, radixBits);
+        long remainingMoveCount = (long) MAX_MOVES_PER_ENTRY * (count - startIndex);
+        for (int index = startIndex + 1; index < count && remainingMoveCount >= 0; index++) {
+            if (keys[index] <= keys[index - 1]) {
+                remainingMoveCount -= insertEntry(index);
+            }
+        }
+        for (int shift = 0; remainingMoveCount < 0 && shift < IdSource.KEY_BITS; shift += 2 * MAX_RADIX_BITS) {
+            sortByDigits(startIndex, fromKey, shift, MAX_RADIX_BITS);
+        }
+    }
+
+    /** Sorts stably by two digits of radixBits, from bit lowShift of each key's offset on. */
+    private void sortByDigits(int startIndex, long fromKey, int lowShift, int radixBits) {
+        int highShift = lowShift + radixBits;
         int digitCount = 1 << radixBits;
         if (digitStarts.length < 2 * digitCount) {
             digitStarts = new int[2 * digitCount];
@@ -70,15 +86,10 @@ final class IdEntries {
         for (int index = startIndex; index < count; index++) {
             long offset = keys[index] - fromKey;
             counts[(int) (offset >>> lowShift) & (digitCount - 1)]++;
-            counts[digitCount + (int) (offset >>> highShift)]++;
+            counts[digitCount + ((int) (offset >>> highShift) & (digitCount - 1))]++;
         }
         distributeEntries(startIndex, fromKey, lowShift, 0, digitCount);
         distributeEntries(startIndex, fromKey, highShift, digitCount, digitCount);
-        for (int index = startIndex + 1; index < count; index++) {
-            if (keys[index] <= keys[index - 1]) {
-                insertEntry(index);
-            }
-        }
     }
 
     private void distributeEntries(int startIndex, long fromKey, int shift, int firstDigit, int digitCount) {
@@ -106,7 +117,8 @@ final class IdEntries {
         spareValues = sourceValues;
     }
 
-    private void insertEntry(int index) {
+    /** Returns the number of entries that it has moved. */
+    private int insertEntry(int index) {
         long key = keys[index];
         long value = values[index];
         int target = index;
@@ -117,5 +129,6 @@ final class IdEntries {
         }
         keys[target] = key;
         values[target] = value;
+        return index - target;
     }
 }

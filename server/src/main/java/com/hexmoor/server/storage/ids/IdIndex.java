@@ -1,17 +1,19 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.ArchivedIdFiles;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.wire.IdStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,6 @@ public final class IdIndex {
     public static final long FRESH = 0;
     private static final long MAY_BE_FILTERED = -1;
     private static final long MAY_BE_UNFILTERED = -2;
-
-    private static final int MANIFEST_VERSION = 2;
 
     // The archive counts as stalled if this many operations wait for it, or one has waited this long.
     private static final int STALLED_CHECK_COUNT = 256;
@@ -117,7 +117,9 @@ public final class IdIndex {
         limits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
         maintenanceClaimCount =
                 Math.clamp(Math.min(limits.bufferEntryCount() / 8, limits.partitionPositions() / 64), 1, 4096);
-        directory = new IdDirectory(runtime, path);
+        SipHash clusterHasher = SipHash.create(runtime.getCluster());
+        IdManifest stored = manifest == null ? null : new IdManifest(manifest, clusterHasher);
+        directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
         // The default budget is a limit that an idle cluster should not pay for; a configured one is a reservation.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
         filter = new IdFilter(limits.filterBytes(), isPreallocated);
@@ -126,7 +128,7 @@ public final class IdIndex {
         Archive store = runtime.getArchive();
         archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
-        partitions = new IdPartitions(directory, jobs, tiers, limits, sealedFiles::addFile);
+        partitions = new IdPartitions(ledger, directory, jobs, tiers, limits, sealedFiles::addFile);
         buffers = new IdBuffers(directory.queue, partitions, limits.bufferEntryCount());
         rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
         runner = new ColdCheckRunner(runtime, ledger, checkQueues, records, directory, sealedFiles, archive, limits);
@@ -138,8 +140,8 @@ public final class IdIndex {
         archivedIntervals = new ArchivedIntervals(directory.queue, limits.partitionPositions());
         probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
-            if (manifest != null) {
-                decodeManifest(new ByteReader(manifest));
+            if (stored != null) {
+                restoreManifest(stored);
             }
             sealedFiles.open(partitions.getSealedPosition());
             filter.load(tiers.getFilteredRuns(), tiers.getFilteredCount(), runtime.getWorkers());
@@ -151,6 +153,27 @@ public final class IdIndex {
         scrubber = archive == null
                 ? null
                 : new IdArchiveScrubber(runtime, archive, sealedFiles, partitions.getSealedPosition());
+    }
+
+    /**
+     * Reads the files of a snapshot, and throws {@link CorruptDataException} unless they are all that manifest needs.
+     *
+     * @param openFile returns a handle that this method closes, or null if the snapshot lacks the name
+     */
+    public static void verifySnapshot(byte[] manifest, Function<String, @Nullable DiskFile> openFile) {
+        // No id is hashed, so any key will do.
+        new IdManifest(manifest, new SipHash(0, 0))
+                .verifyFiles(
+                        name -> {
+                            DiskFile handle = openFile.apply(name);
+                            return handle == null ? null : new IdFile(name, handle);
+                        },
+                        true);
+    }
+
+    /** Returns the function of space, high and low that gives {@link IdKey#hash}. */
+    public SipHash getHasher() {
+        return directory.hasher;
     }
 
     /** Loads the memory that claiming the first count hashes needs, and overwrites them. The caller must consume the result. */
@@ -253,7 +276,8 @@ public final class IdIndex {
         if (checkpointPartCount > 0) {
             throw new IllegalStateException("the previous checkpoint of the id index is still in progress");
         }
-        var manifest = new ByteWriter().writeVarint(MANIFEST_VERSION);
+        var manifest = new ByteWriter().writeVarint(IdManifest.VERSION);
+        directory.hasher.encode(manifest);
         checks.startAdded(runtime.getNanoTime());
         checks.encode(manifest);
         checkpointPartCount = 2;
@@ -380,16 +404,12 @@ public final class IdIndex {
         directory.queue.releaseAfterTasks(view::release);
     }
 
-    private void decodeManifest(ByteReader in) {
-        long version = in.readVarint();
-        if (version != MANIFEST_VERSION) {
-            throw new IllegalStateException(
-                    "id manifest has format version=%d, expected=%d".formatted(version, MANIFEST_VERSION));
-        }
-        checks.decode(in);
-        tiers.decode(in);
-        sealedFiles.decode(in);
-        partitions.decode(in);
+    private void restoreManifest(IdManifest manifest) {
+        manifest.checks.forEach(checks::add);
+        tiers.openRuns(manifest);
+        sealedFiles.restoreProgress(manifest.progress);
+        partitions.restoreState(manifest);
+        manifest.verifyFiles(directory::openIfPresent, false);
     }
 
     private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
@@ -399,9 +419,13 @@ public final class IdIndex {
                 return position != 0 ? position : MAY_BE_FILTERED;
             }
         }
+        long domain = IdKey.getDomain(space, high, low);
+        if (partitions.getVersion2Intervals().contains(domain, high, low)
+                && filter.mayContain(directory.version2Hash.hashKey(space, high, low))) {
+            return MAY_BE_FILTERED;
+        }
         // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
         // view.
-        long domain = IdKey.getDomain(space, high, low);
         boolean isCovered =
                 view.sealedIntervals.contains(domain, high, low) || view.coldIntervals.contains(domain, high, low);
         return isCovered || checks.hasLeader(hash, space, high, low) ? MAY_BE_UNFILTERED : FRESH;

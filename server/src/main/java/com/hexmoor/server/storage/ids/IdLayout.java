@@ -25,6 +25,12 @@ final class IdLayout {
     private static final int ENTRIES_OFFSET = COUNT_OFFSET + Short.BYTES;
     private static final int PAGE_ENTRY_BITS = (PAGE_BYTES - ENTRIES_OFFSET) * Byte.SIZE;
     private static final int LOAD_PERCENT = 93;
+    // The flags of an encoded layout. Format version 2 has only the first.
+    private static final int HAS_TAGS = 1;
+    private static final int IS_KEYED = 2;
+    private static final int HAS_FILE_ID = 4;
+    /** Uniform keys practically never overflow by so many reads. */
+    private static final int MAX_SEQUENTIAL_READS = 3;
 
     /** Reads length bytes at offset of a file or an object. */
     interface PageReader {
@@ -41,14 +47,23 @@ final class IdLayout {
     /** Includes the pages that only hold overflow. It is final once the file is written. */
     long pageCount;
 
+    /** Whether the keys are of the keyed hash, and not of {@link Version2Hash}. */
+    final boolean isKeyed;
+    /** Distinguishes this file's pages from those of another. */
+    final int fingerprint;
+
+    private final int fileId;
     private final boolean hasTags;
     private final int valueShift;
     private final int valueBits;
-    /** Distinguishes this file's pages from those of another. */
-    private final int fingerprint;
 
-    /** The entries' positions are in [firstPosition, lastPosition]. Without hasTags, all tags read as 0. */
-    IdLayout(long entryCount, long firstPosition, long lastPosition, boolean hasTags) {
+    /**
+     * The entries' positions are in [firstPosition, lastPosition]. Without hasTags, all tags read as 0. fileId
+     * distinguishes files whose other values are equal; it is 0 in format version 2.
+     */
+    IdLayout(long entryCount, long firstPosition, long lastPosition, boolean hasTags, boolean isKeyed, int fileId) {
+        this.isKeyed = isKeyed;
+        this.fileId = fileId;
         this.entryCount = entryCount;
         this.firstPosition = firstPosition;
         this.lastPosition = lastPosition;
@@ -59,7 +74,7 @@ final class IdLayout {
         long estimatedPageCount = countPages(IdSource.KEY_BITS - countBits(entryCount / 256));
         homePageCount = countPages(countBits(IdSource.KEY_LIMIT / estimatedPageCount * 5 / 4));
         pageKeySpan = Math.ceilDiv(IdSource.KEY_LIMIT, homePageCount);
-        fingerprint = Arrays.hashCode(new long[] {entryCount, firstPosition, lastPosition, valueBits});
+        fingerprint = Arrays.hashCode(new long[] {entryCount, firstPosition, lastPosition, valueBits}) ^ fileId;
     }
 
     static int countBits(long value) {
@@ -67,14 +82,61 @@ final class IdLayout {
     }
 
     static IdLayout decode(ByteReader in) {
-        var layout = new IdLayout(in.readVarint(), in.readVarint(), in.readVarint(), in.readBoolean());
+        long entryCount = in.readVarint();
+        long firstPosition = in.readVarint();
+        long lastPosition = in.readVarint();
+        int flags = in.readByte();
+        int fileId = (flags & HAS_FILE_ID) == 0 ? 0 : in.readInt();
+        var layout = new IdLayout(
+                entryCount, firstPosition, lastPosition, (flags & HAS_TAGS) != 0, (flags & IS_KEYED) != 0, fileId);
         layout.pageCount = in.readVarint();
         return layout;
     }
 
     void encode(ByteWriter out) {
         out.writeVarint(entryCount).writeVarint(firstPosition).writeVarint(lastPosition);
-        out.writeBoolean(hasTags).writeVarint(pageCount);
+        out.writeByte((hasTags ? HAS_TAGS : 0) | (isKeyed ? IS_KEYED : 0) | HAS_FILE_ID);
+        out.writeInt(fileId).writeVarint(pageCount);
+    }
+
+    /** Checks that file has this layout's size and first page. */
+    void checkFile(IdFile file) {
+        long size = file.handle.getSize();
+        if (size != getByteCount()) {
+            throw new CorruptDataException(
+                    "file %s has size=%d, expected=%d".formatted(file.name, size, getByteCount()));
+        }
+        readNextKey(file, file.name, 0, fingerprint);
+    }
+
+    static int readFingerprint(IdFile file) {
+        var bytes = new byte[PAGE_BYTES];
+        file.read(0, bytes, PAGE_BYTES);
+        return Bytes.getInt(bytes, FINGERPRINT_OFFSET);
+    }
+
+    /** Reads file, and checks that its pages all have fingerprint and that no later one is missing. */
+    static void verifyPages(IdFile file, int fingerprint) {
+        long size = file.handle.getSize();
+        var bytes = new byte[64 * PAGE_BYTES];
+        for (long page = 0; page < size / PAGE_BYTES; ) {
+            int length = (int) Math.min(bytes.length, (size / PAGE_BYTES - page) * PAGE_BYTES);
+            file.read(page * PAGE_BYTES, bytes, length);
+            for (int start = 0; start < length; start += PAGE_BYTES, page++) {
+                verifyPage(bytes, start, file.name, page, fingerprint);
+            }
+        }
+        checkLastPage(file, fingerprint);
+    }
+
+    /** Checks that file ends with the last page of the key range. */
+    static void checkLastPage(IdFile file, int fingerprint) {
+        long size = file.handle.getSize();
+        if (size == 0
+                || size % PAGE_BYTES != 0
+                || readNextKey(file, file.name, size / PAGE_BYTES - 1, fingerprint) != IdSource.KEY_LIMIT) {
+            throw new CorruptDataException("file " + file.name + " is incomplete at size=" + size);
+        }
     }
 
     long getByteCount() {
@@ -140,18 +202,41 @@ final class IdLayout {
             byte[] bytes = into.getPageBuffer(length + PADDING_BYTES);
             reader.read(page * PAGE_BYTES, bytes, length);
             readCount++;
+            long nextKey = 0;
             for (int start = 0; start < length; start += PAGE_BYTES, page++) {
-                ChecksummedBlock.verify(bytes, start, PAGE_BYTES, name, page * PAGE_BYTES);
-                if (Bytes.getInt(bytes, start + FINGERPRINT_OFFSET) != fingerprint) {
-                    throw new CorruptDataException("page=" + page + " of file " + name + " belongs to another file");
-                }
+                nextKey = verifyPage(bytes, start, name, page, fingerprint);
                 decodePage(bytes, start, getStartKey(page + 1), fromKey, toKey, into);
-                if (Bytes.getLong(bytes, start + NEXT_KEY_OFFSET) >= toKey) {
+                if (nextKey >= toKey) {
                     return readCount;
+                }
+            }
+            // Clustered keys displace an entry by any distance, so a binary search finds its page.
+            boolean isFarDisplaced = nextKey < fromKey && readCount >= MAX_SEQUENTIAL_READS;
+            for (long lastPage = pageCount - 1; isFarDisplaced && page < lastPage; readCount++) {
+                long middle = (page + lastPage) >>> 1;
+                if (readNextKey(reader, name, middle, fingerprint) < fromKey) {
+                    page = middle + 1;
+                } else {
+                    lastPage = middle;
                 }
             }
         }
         return readCount;
+    }
+
+    private static long readNextKey(PageReader reader, String name, long page, int fingerprint) {
+        var bytes = new byte[PAGE_BYTES];
+        reader.read(page * PAGE_BYTES, bytes, PAGE_BYTES);
+        return verifyPage(bytes, 0, name, page, fingerprint);
+    }
+
+    /** Checks the page at start in bytes, and returns a lower bound of the keys on later pages. */
+    private static long verifyPage(byte[] bytes, int start, String name, long page, int fingerprint) {
+        ChecksummedBlock.verify(bytes, start, PAGE_BYTES, name, page * PAGE_BYTES);
+        if (Bytes.getInt(bytes, start + FINGERPRINT_OFFSET) != fingerprint) {
+            throw new CorruptDataException("page=" + page + " of file " + name + " belongs to another file");
+        }
+        return Bytes.getLong(bytes, start + NEXT_KEY_OFFSET);
     }
 
     private long countPages(int keyBits) {

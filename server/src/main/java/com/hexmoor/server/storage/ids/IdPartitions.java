@@ -25,6 +25,9 @@ final class IdPartitions {
     private final IdRunJobs jobs;
     private final IdTiers tiers;
     private final int intervalLimit;
+    /** The same on every replica of the ledger, so that their sealed partitions are equal. */
+    private final int partitionFileId;
+
     private final Consumer<SealedName> onFileSealed;
     /** By partition number. After opening, only tasks of the directory's queue use it. */
     private final TreeMap<Long, PartitionHistogram> histograms = new TreeMap<>();
@@ -36,32 +39,50 @@ final class IdPartitions {
     private IdCatalog catalog = IdCatalog.EMPTY;
     /** Covers the hot and cold runs. Tasks extend it before their runs are added. */
     private volatile IdIntervals localIntervals = IdIntervals.EMPTY;
+    /** Covers the runs with the hash of format version 2. It is fixed after opening. */
+    private IdIntervals version2Intervals = IdIntervals.EMPTY;
 
     private @Nullable Seal seal;
 
     IdPartitions(
-            IdDirectory directory, IdRunJobs jobs, IdTiers tiers, IdLimits limits, Consumer<SealedName> onFileSealed) {
+            int ledger,
+            IdDirectory directory,
+            IdRunJobs jobs,
+            IdTiers tiers,
+            IdLimits limits,
+            Consumer<SealedName> onFileSealed) {
         this.directory = directory;
         this.jobs = jobs;
         this.tiers = tiers;
         this.onFileSealed = onFileSealed;
+        partitionFileId = (int) directory.hasher.hashLong(ledger);
         intervalLimit = limits.intervalCount();
         partitionPositions = limits.partitionPositions();
     }
 
-    void decode(ByteReader in) {
-        long storedPositions = in.readVarint();
+    void restoreState(IdManifest manifest) {
+        long storedPositions = manifest.partitionPositions;
         // A replica that is rebuilt with another length would seal partitions that no sibling confirms.
         if (storedPositions != partitionPositions) {
             throw new SettingConflictException(
                     "id_partition_positions=%d cannot change: the id index was created with %d"
                             .formatted(partitionPositions, storedPositions));
         }
-        sealedPosition = in.readVarint();
-        catalog = IdCatalog.decode(in, directory);
-        localIntervals = IdIntervals.decode(in);
+        sealedPosition = manifest.sealedPosition;
+        catalog = new IdCatalog(
+                manifest.sealedIntervals,
+                manifest.openSummaryNames.stream().map(directory::openLiveFile).toList());
+        localIntervals = manifest.localIntervals;
+        version2Intervals = manifest.version2Intervals;
+        ByteReader in = manifest.histograms;
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit));
+            histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
+        }
+        if (manifest.isVersion2) {
+            // A file has keys of one hash, so the open partitions start again without their runs.
+            histograms.values().forEach(histogram -> extendLocalIntervals(histogram.listIntervals()));
+            histograms.clear();
+            version2Intervals = localIntervals;
         }
     }
 
@@ -73,6 +94,7 @@ final class IdPartitions {
                 () -> {
                     current.encode(out);
                     localIntervals.encode(out);
+                    version2Intervals.encode(out);
                     out.writeVarint(histograms.size());
                     histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
                 },
@@ -85,6 +107,10 @@ final class IdPartitions {
 
     IdIntervals getLocalIntervals() {
         return localIntervals;
+    }
+
+    IdIntervals getVersion2Intervals() {
+        return version2Intervals;
     }
 
     boolean isSealing() {
@@ -140,7 +166,8 @@ final class IdPartitions {
 
     private PartitionHistogram createHistogram(long number) {
         Map.Entry<Long, PartitionHistogram> previous = histograms.lowerEntry(number);
-        var histogram = new PartitionHistogram(intervalLimit, previous == null ? null : previous.getValue());
+        var histogram =
+                new PartitionHistogram(intervalLimit, directory.hasher, previous == null ? null : previous.getValue());
         randomDomains.keySet().forEach(histogram::collapseDomain);
         return histogram;
     }
@@ -198,14 +225,20 @@ final class IdPartitions {
 
         void writeRuns() {
             parts.forEach((number, part) -> jobs.startFlush(
-                    new IdLayout(part.entryCount, part.firstPosition, part.lastPosition, number != LATE),
+                    new IdLayout(
+                            part.entryCount,
+                            part.firstPosition,
+                            part.lastPosition,
+                            number != LATE,
+                            true,
+                            directory.createFileId()),
                     buffer.selectPositions(part.firstPosition, part.lastPosition),
                     run -> onWritten(number, run)));
         }
 
         private Part createPart(long number) {
             if (number == LATE) {
-                return new Part(new PartitionHistogram(intervalLimit, null), 1, latePosition);
+                return new Part(new PartitionHistogram(intervalLimit, directory.hasher, null), 1, latePosition);
             }
             PartitionHistogram histogram = histograms.computeIfAbsent(number, _ -> createHistogram(number));
             return new Part(histogram, number * partitionPositions + 1, (number + 1) * partitionPositions);
@@ -231,7 +264,7 @@ final class IdPartitions {
 
         private final long number;
         private final List<IdRun> runs;
-        private final String summaryName = directory.createName("open");
+        private final String summaryName = directory.createNamePrefix();
         private IdCatalog newCatalog = catalog;
         private IdIntervals orderedIntervals = IdIntervals.EMPTY;
         private BitSet unorderedTags = new BitSet();
@@ -265,7 +298,7 @@ final class IdPartitions {
                 writePartition(List.of());
             } else {
                 jobs.startMerge(
-                        createLayout(unorderedCount),
+                        createLayout(unorderedCount, directory.createFileId()),
                         List.<IdSource>of(this::readUnordered),
                         run -> writePartition(List.of(run)));
             }
@@ -286,7 +319,7 @@ final class IdPartitions {
         /** The file holds the unordered ids too, so that it is equal on replicas that classify a domain differently. */
         private void writePartition(List<IdRun> unorderedRuns) {
             jobs.startMerge(
-                    createLayout(IdRunList.countEntries(runs)),
+                    createLayout(IdRunList.countEntries(runs), partitionFileId),
                     runs,
                     run -> directory.queue.execute(() -> addToCatalog(run), () -> {
                         directory.removeLiveFile(run.file());
@@ -322,8 +355,8 @@ final class IdPartitions {
             seal = null;
         }
 
-        private IdLayout createLayout(long entryCount) {
-            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, false);
+        private IdLayout createLayout(long entryCount, int fileId) {
+            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, false, true, fileId);
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.storage.SipHash;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ public interface IdRecords {
         /** Returns the operation at position, compared with payload, or null if it claims another key. */
         @Nullable
         Original matchRecord(long position, IdKey key, byte[] payload);
+
+        /** Returns hasher's hash of the space and id that the operation at position claims. */
+        long hashRecordKey(long position, SipHash hasher);
 
         /** Returns whether the record at position is in a local file, and so can be matched even after maxPosition. */
         default boolean isOnDisk(long position) {

@@ -17,7 +17,7 @@ final class IdRunJobs {
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
     private final class Job {
-        final String name = directory.createName("run");
+        final String name;
         final IdLayout layout;
         final IdRunBuilder builder;
         final boolean isMerge;
@@ -31,6 +31,7 @@ final class IdRunJobs {
         long syncedBytes;
 
         Job(IdLayout layout, List<? extends IdSource> sources, boolean isMerge, Consumer<IdRun> onWritten) {
+            name = IdFileVerifier.getRunName(directory.createNamePrefix(), layout);
             this.layout = layout;
             this.builder = new IdRunBuilder(layout, sources);
             this.isMerge = isMerge;

@@ -1,8 +1,6 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,16 +17,8 @@ final class IdRunList {
         return runs.stream().mapToLong(run -> run.layout().getByteCount()).sum();
     }
 
-    void decode(ByteReader in, IdDirectory directory) {
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            var run = new IdRun(directory.openLiveFile(in.readString()), IdLayout.decode(in));
-            long size = run.file().handle.getSize();
-            if (size != run.layout().getByteCount()) {
-                throw new CorruptDataException("file %s has size=%d, expected=%d"
-                        .formatted(run.file().name, size, run.layout().getByteCount()));
-            }
-            runs.add(run);
-        }
+    void openRuns(List<IdManifest.Run> stored, IdDirectory directory) {
+        stored.forEach(run -> runs.add(new IdRun(directory.openLiveFile(run.name()), run.layout())));
     }
 
     void encode(ByteWriter out) {

@@ -21,6 +21,7 @@ record IdSummary(List<Child> children) {
             throw new CorruptDataException("file " + name + " has size=" + bytes.length);
         }
         ChecksummedBlock.verify(bytes, 0, bytes.length, name, 0);
+        IdFileVerifier.checkHash(name, bytes);
         var in = new ByteReader(bytes);
         in.skip(ChecksummedBlock.HEADER_BYTES);
         List<Child> children = new ArrayList<>();

@@ -1,10 +1,10 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The local runs and their merge policy. The filter covers the runs of open partitions and the hot runs. When it is full,
@@ -30,6 +30,9 @@ final class IdTiers {
     private final IdRunList hot = new IdRunList();
 
     private final IdRunList cold = new IdRunList();
+    // Runs with the hash of format version 2, which can be merged only with each other.
+    private final IdRunList version2Hot = new IdRunList();
+    private final IdRunList version2Cold = new IdRunList();
     private List<IdRun> filteredRuns = List.of();
     private List<IdRun> coldRuns = List.of();
     private long filteredCount;
@@ -45,12 +48,12 @@ final class IdTiers {
         minRunEntryCount = limits.bufferEntryCount() / 16;
     }
 
-    void decode(ByteReader in) {
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            getOpenPartition(in.readVarint()).decode(in, directory);
-        }
-        hot.decode(in, directory);
-        cold.decode(in, directory);
+    void openRuns(IdManifest manifest) {
+        manifest.openRuns.forEach((number, runs) -> getOpenPartition(number).openRuns(runs, directory));
+        hot.openRuns(manifest.hotRuns, directory);
+        cold.openRuns(manifest.coldRuns, directory);
+        version2Hot.openRuns(manifest.version2HotRuns, directory);
+        version2Cold.openRuns(manifest.version2ColdRuns, directory);
         onChanged();
     }
 
@@ -59,6 +62,8 @@ final class IdTiers {
         openPartitions.forEach((number, partition) -> partition.encode(out.writeVarint(number)));
         hot.encode(out);
         cold.encode(out);
+        version2Hot.encode(out);
+        version2Cold.encode(out);
     }
 
     /** Returns the runs that the filter covers, newest first. The list is replaced, not modified, when they change. */
@@ -131,6 +136,7 @@ final class IdTiers {
         for (IdRunList partition : openPartitions.tailMap(firstGrowingNumber).values()) {
             mergeRuns(partition.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), partition, partition);
         }
+        mergeVersion2Runs(spareBytes);
         if (!isEvicting && cold.mergingRuns.isEmpty() && isColdMergeDue(spareBytes)) {
             mergeRuns(List.copyOf(cold.runs), cold, cold);
         }
@@ -141,6 +147,28 @@ final class IdTiers {
             isEvicting = true;
             mergeRuns(evictionInputs, hot, cold);
         }
+    }
+
+    /** Merges them into one hot run, or into one cold run once the filter is full. */
+    private void mergeVersion2Runs(long spareBytes) {
+        List<IdRun> inputs = new ArrayList<>(version2Hot.runs);
+        if (inputs.isEmpty() || !version2Hot.mergingRuns.isEmpty() || IdRunList.countBytes(inputs) > spareBytes) {
+            return;
+        }
+        if (!isEvicting && isFilterFull()) {
+            if (IdRunList.countBytes(inputs) + IdRunList.countBytes(version2Cold.runs) <= spareBytes) {
+                inputs.addAll(version2Cold.runs);
+            }
+            isEvicting = true;
+            mergeRuns(inputs, version2Hot, version2Cold);
+        } else if (inputs.size() > 1) {
+            mergeRuns(inputs, version2Hot, version2Hot);
+        }
+    }
+
+    private boolean isFilterFull() {
+        int bitsPerKey = coldRuns.isEmpty() ? FIRST_EVICTION_BITS_PER_KEY : EVICTION_BITS_PER_KEY;
+        return filteredCount * bitsPerKey > filterBitCount;
     }
 
     /** Each eviction rewrites the newer cold run, so writes are least if it grows to sqrt(2 * older * evicted). */
@@ -155,11 +183,8 @@ final class IdTiers {
 
     /** Returns the hot runs and the newer cold runs if the filter is full, and otherwise none. */
     private List<IdRun> selectEvictionInputs() {
-        int bitsPerKey = cold.runs.isEmpty() ? FIRST_EVICTION_BITS_PER_KEY : EVICTION_BITS_PER_KEY;
         List<IdRun> inputs = new ArrayList<>();
-        if (!isEvicting
-                && filteredCount * bitsPerKey > filterBitCount
-                && 3 * IdRunList.countEntries(hot.runs) >= filteredCount) {
+        if (!isEvicting && isFilterFull() && 3 * IdRunList.countEntries(hot.runs) >= filteredCount) {
             inputs.addAll(hot.runs);
             cold.runs.stream()
                     .skip(1)
@@ -185,7 +210,9 @@ final class IdTiers {
                         .mapToLong(run -> run.layout().lastPosition)
                         .max()
                         .orElseThrow(),
-                target != hot && target != cold);
+                openPartitions.containsValue(target),
+                inputs.getFirst().layout().isKeyed,
+                directory.createFileId());
         jobs.startMerge(layout, inputs, merged -> {
             int index = target.runs.indexOf(inputs.getLast());
             target.runs.add(index < 0 ? target.runs.size() : index, merged);
@@ -202,10 +229,11 @@ final class IdTiers {
     }
 
     private void onChanged() {
-        List<IdRun> runs = new ArrayList<>(hot.runs);
+        List<IdRun> runs = new ArrayList<>(version2Hot.runs);
+        runs.addAll(hot.runs);
         openPartitions.values().forEach(partition -> runs.addAll(partition.runs));
         filteredRuns = List.copyOf(runs.reversed());
-        coldRuns = List.copyOf(cold.runs);
+        coldRuns = Stream.concat(version2Cold.runs.stream(), cold.runs.stream()).toList();
         filteredCount = IdRunList.countEntries(runs);
         version++;
     }

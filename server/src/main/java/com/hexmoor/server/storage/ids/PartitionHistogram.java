@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.storage.SipHash;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,11 +27,13 @@ final class PartitionHistogram {
     private final List<DomainHistogram> domains = new ArrayList<>();
     private final Long2LongHashMap initialShifts = new Long2LongHashMap(-1);
     private final int maxBucketCount;
+    private final SipHash hasher;
     private int bucketCount;
     private @Nullable DomainHistogram lastDomain;
 
     /** Holds at most maxBucketCount buckets, and one more for each domain. */
-    PartitionHistogram(int maxBucketCount, @Nullable PartitionHistogram previous) {
+    PartitionHistogram(int maxBucketCount, SipHash hasher, @Nullable PartitionHistogram previous) {
+        this.hasher = hasher;
         this.maxBucketCount = maxBucketCount;
         if (previous != null) {
             previous.domains.forEach(domain -> initialShifts.put(domain.domain, domain.suggestShift()));
@@ -41,10 +44,10 @@ final class PartitionHistogram {
         return intervals.stream().mapToLong(IdInterval::idCount).sum();
     }
 
-    static PartitionHistogram decode(ByteReader in, int maxBucketCount) {
-        var histogram = new PartitionHistogram(maxBucketCount, null);
+    static PartitionHistogram decode(ByteReader in, int maxBucketCount, SipHash hasher) {
+        var histogram = new PartitionHistogram(maxBucketCount, hasher, null);
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            histogram.addDomain(DomainHistogram.decode(in));
+            histogram.addDomain(DomainHistogram.decode(in, hasher));
         }
         return histogram;
     }
@@ -59,7 +62,7 @@ final class PartitionHistogram {
         if (histogram == null || histogram.domain != domain) {
             histogram = byDomain.get(domain);
             if (histogram == null) {
-                histogram = new DomainHistogram(domain, (int) Math.max(0, initialShifts.get(domain)));
+                histogram = new DomainHistogram(domain, (int) Math.max(0, initialShifts.get(domain)), hasher);
                 addDomain(histogram);
             }
             lastDomain = histogram;

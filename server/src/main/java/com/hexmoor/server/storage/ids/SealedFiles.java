@@ -1,6 +1,5 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.StorageQueue;
@@ -29,7 +28,7 @@ final class SealedFiles {
      * Every file through startedPosition is archived, except the unconfirmed ones. Those include any partition that no
      * other replica has built alike, which stays local and must not hold up later files.
      */
-    private record Progress(long startedPosition, List<SealedName> unconfirmed) {
+    record Progress(long startedPosition, List<SealedName> unconfirmed) {
         boolean isArchived(SealedName name) {
             return name.getLastPosition() <= startedPosition && !unconfirmed.contains(name);
         }
@@ -63,12 +62,9 @@ final class SealedFiles {
         queue = new StorageQueue(runtime, "id-archive");
     }
 
-    void decode(ByteReader in) {
-        long startedPosition = in.readVarint();
-        for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            roundCounts.put(SealedName.decode(in), 0);
-        }
-        publishProgress(startedPosition);
+    void restoreProgress(Progress stored) {
+        stored.unconfirmed.forEach(name -> roundCounts.put(name, 0));
+        publishProgress(stored.startedPosition);
     }
 
     /** Deletes the files that the restored manifest does not know. */

@@ -70,7 +70,7 @@ record SealedName(String text) implements Comparable<SealedName> {
         return order == 0 ? text.compareTo(other.text) : order;
     }
 
-    private static String hashContent(IdLayout.PageReader reader, long size) {
+    static String hashContent(IdLayout.PageReader reader, long size) {
         byte[] bytes = new byte[(int) Math.min(size, READ_BYTES)];
         return hashPieces(consumer -> {
             for (long offset = 0; offset < size; offset += bytes.length) {

@@ -10,6 +10,7 @@ import com.hexmoor.server.engine.rules.BalanceCheck;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.PendingSums;
+import com.hexmoor.server.storage.SipHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,7 +66,7 @@ class OrdinaryTransfersTest {
     }
 
     private static Plan createPlan(int ledger, PlanInput input) {
-        var plan = new Plan(ledger, "USD", new IdKeys(1));
+        var plan = new Plan(ledger, "USD", new IdKeys(new SipHash(1, 2)));
         plan.reset(input, 0, 1);
         return plan;
     }

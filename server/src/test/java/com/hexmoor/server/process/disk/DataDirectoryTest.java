@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -123,16 +125,17 @@ class DataDirectoryTest {
 
     @Test
     void refusesANewerFormat() throws IOException {
-        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v3." + CLUSTER_ID + ".a.lock"));
-        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 3");
+        Files.createFile(Files.createDirectory(root.resolve("data")).resolve("hexmoor.v4." + CLUSTER_ID + ".a.lock"));
+        assertThatThrownBy(() -> open(CLUSTER_ID, "a")).hasMessageContaining("has format version 4");
     }
 
-    @Test
-    void marksAVersion1DirectoryAsVersion2() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void marksAnOlderDirectoryAsVersion3(int version) throws IOException {
         Path data = Files.createDirectory(root.resolve("data"));
-        Files.createFile(data.resolve("hexmoor.v1." + CLUSTER_ID + ".a.lock"));
+        Files.createFile(data.resolve("hexmoor.v" + version + "." + CLUSTER_ID + ".a.lock"));
         open(CLUSTER_ID, "a").close();
-        assertThat(data.toFile().list()).containsExactly("hexmoor.v2." + CLUSTER_ID + ".a.lock");
+        assertThat(data.toFile().list()).containsExactly("hexmoor.v3." + CLUSTER_ID + ".a.lock");
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     Checkpoint confirmed = new Checkpoint(null, 0, Set.of());
     long localHistoryPosition;
     boolean areRecordsAvailable = true;
+    int recordOutcome = Outcome.COMMITTED;
+    long recordReadCount;
 
     private final long memoryBytes;
     private final Map<IdKey, Long> firstPositions = new HashMap<>();
@@ -62,9 +65,13 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         pendingPositions.addAll(checkpoint.pendingPositions);
     }
 
-    void submit(IdKey key) {
+    void appendToLog(IdKey key) {
         log.add(key);
         firstPositions.putIfAbsent(key, (long) log.size());
+    }
+
+    void submit(IdKey key) {
+        appendToLog(key);
         execute(log.size());
     }
 
@@ -206,8 +213,18 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
 
     @Override
     public Matcher getMatcher() {
-        return (position, key, _) ->
-                log.get((int) position - 1).equals(key) ? new Original(position, 0, Outcome.COMMITTED, true) : null;
+        return new Matcher() {
+            @Override
+            public Original matchRecord(long position, IdKey key, byte[] payload) {
+                return readKey(position).equals(key) ? new Original(position, 0, recordOutcome, true) : null;
+            }
+
+            @Override
+            public long hashRecordKey(long position, SipHash hasher) {
+                IdKey key = readKey(position);
+                return hasher.hashLongs(key.space(), key.high(), key.low());
+            }
+        };
     }
 
     @Override
@@ -216,6 +233,11 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         if (areRecordsAvailable || maxPosition == 0) {
             queue.execute(() -> task.accept(getMatcher()), onDone);
         }
+    }
+
+    private IdKey readKey(long position) {
+        recordReadCount++;
+        return log.get((int) position - 1);
     }
 
     private void execute(long position) {

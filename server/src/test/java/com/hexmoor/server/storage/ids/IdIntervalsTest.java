@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.storage.SipHash;
 import java.util.LinkedHashSet;
 import java.util.Random;
 import java.util.Set;
@@ -29,7 +30,7 @@ class IdIntervalsTest {
         Set<Id> ids = new LinkedHashSet<>();
         IdIntervals intervals = IdIntervals.EMPTY;
         for (int partition = 0; partition < 5; partition++) {
-            var histogram = new PartitionHistogram(limit, null);
+            var histogram = new PartitionHistogram(limit, new SipHash(1, 2), null);
             for (int remaining = random.nextInt(1500); remaining > 0; remaining--) {
                 var id = new Id(4L * random.nextInt(DOMAIN_COUNT) - 4, drawWord(random), drawWord(random));
                 if (ids.add(id)) {
@@ -38,7 +39,7 @@ class IdIntervalsTest {
                 if (random.nextInt(500) == 0) {
                     var out = new ByteWriter();
                     histogram.encode(out);
-                    histogram = PartitionHistogram.decode(new ByteReader(out.toByteArray()), limit);
+                    histogram = PartitionHistogram.decode(new ByteReader(out.toByteArray()), limit, new SipHash(1, 2));
                 }
             }
             var out = new ByteWriter();
@@ -55,7 +56,7 @@ class IdIntervalsTest {
     void randomIdsOfAnyNumberAreNotOrdered() {
         var random = new Random(1);
         for (int trial = 0; trial < 2000; trial++) {
-            var histogram = new DomainHistogram(0, 0);
+            var histogram = new DomainHistogram(0, 0, new SipHash(1, 2));
             int idCount = 1 + random.nextInt(1 << (1 + trial % 10));
             for (int position = 1; position <= idCount; position++) {
                 histogram.addId(trial % 3 == 0 ? 0 : random.nextLong(), random.nextLong(), position);

@@ -1,0 +1,161 @@
+package com.hexmoor.server.storage.ids;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.storage.SipHash;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An index that starts from files of format version 2, whose hash a client can invert. */
+class Version2IdsTest {
+    private static final int PARTITION_POSITIONS = 8192;
+    /** The low half of the harness's cluster id. */
+    private static final Version2Hash HASH = new Version2Hash(1);
+
+    private static final SipHash KEYED_HASH = createFixture().index.getHasher();
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @EnumSource
+    void findsEveryIdThroughSealsEvictionsAndPowerLosses(IdPattern pattern) {
+        IdIndexFixture fixture = openVersion2Index(
+                LongStream.range(0, 5000)
+                        .mapToObj(number -> pattern.createKey(number, random))
+                        .toList(),
+                List.of());
+        fixture.checkLookups(3);
+        for (int round = 0; round < 8; round++) {
+            for (int step = 0; step < 30; step++) {
+                fixture.runRandomStep(pattern, 40);
+            }
+            fixture.restartAfterPowerLoss();
+            fixture.submitSteadily(pattern, 4000);
+        }
+        assertThat(pattern != IdPattern.RANDOM || fixture.index.getStatistics().coldCount() >= 5000)
+                .isTrue();
+        List.copyOf(fixture.log.subList(0, 5000)).forEach(fixture::submit);
+        fixture.checkLookups(3);
+    }
+
+    @Test
+    void sequencedCollidingIdsReadEachStoredRecordAFewTimes() {
+        List<IdKey> stored =
+                Stream.generate(() -> createKeyWithHash(42)).limit(2000).toList();
+        List<IdKey> pending = Stream.concat(
+                        Stream.generate(() -> createKeyWithHash(42)).limit(1500),
+                        stored.stream().limit(500))
+                .toList();
+        IdIndexFixture fixture = openVersion2Index(stored, pending);
+        fixture.awaitChecks();
+        assertThat(fixture.recordReadCount).isLessThan(5L * stored.size());
+        fixture.completeCheckpoint();
+        fixture.restartAfterPowerLoss();
+        fixture.checkLookups(1);
+    }
+
+    @Test
+    void aLookupAmongClusteredKeysSkipsTheOverflowPages() {
+        List<IdKey> stored = LongStream.range(0, 8000)
+                .mapToObj(key -> createKeyWithHash(key << IdSource.KEY_SHIFT))
+                .toList();
+        IdIndexFixture fixture = openVersion2Index(stored, List.of());
+        assertThat(fixture.lookUp(fixture.log.getLast())).isEqualTo(8000);
+        assertThat(fixture.index.getStatistics().readCount()).isLessThan(15);
+        fixture.checkLookups(1);
+    }
+
+    /** An insertion sort would move 5 * 10^11 entries. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void sortsClusteredKeysInLinearTime() {
+        int count = 1_000_000;
+        var entries = new IdEntries();
+        entries.ensureSpace(count);
+        entries.count = count;
+        Arrays.setAll(entries.keys, index -> count - index);
+        Arrays.setAll(entries.values, index -> count - index);
+        entries.sort(0, 0, IdSource.KEY_LIMIT);
+        long[] expected = LongStream.rangeClosed(1, count).toArray();
+        assertThat(Arrays.mismatch(entries.keys, expected)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(entries.values, expected)).isEqualTo(-1);
+    }
+
+    private IdKey createKeyWithHash(long hash) {
+        // The inverse of the mixer's multiplier, modulo 2^64.
+        long inverse = 0xCFEE444D8B59A89BL;
+        long unmixed = (hash ^ hash >>> 32) * inverse;
+        unmixed = (unmixed ^ unmixed >>> 32) * inverse;
+        long high = random.nextLong();
+        long low = Version2Hash.mixBits(Version2Hash.mixBits(1 + HASH.salt()) ^ high) ^ unmixed ^ unmixed >>> 32;
+        assertThat(HASH.hashKey(1, high, low)).isEqualTo(hash);
+        return new IdKey(KEYED_HASH.hashLongs(1, high, low), 1, high, low);
+    }
+
+    /** Returns an index with one open partition of storedKeys, and unfinished cold checks of pendingKeys. */
+    private static IdIndexFixture openVersion2Index(List<IdKey> storedKeys, List<IdKey> pendingKeys) {
+        IdIndexFixture fixture = createFixture();
+        fixture.index.close();
+        var buffer = new IdBuffer(storedKeys.size());
+        for (IdKey key : storedKeys) {
+            fixture.appendToLog(key);
+            buffer.add(
+                    HASH.hashKey(key.space(), key.high(), key.low()),
+                    key.space(),
+                    key.high(),
+                    key.low(),
+                    fixture.log.size());
+        }
+        var layout = new IdLayout(storedKeys.size(), 1, PARTITION_POSITIONS, true, false, 0);
+        var file = new IdFile(
+                "0123456789abcdef.run",
+                fixture.harness.getDisk().open(IdIndexFixture.DIRECTORY + "/0123456789abcdef.run"));
+        for (var builder = new IdRunBuilder(layout, List.of(buffer)); !builder.isComplete(); ) {
+            builder.writeStep(file, new IdRunBuilder.Scratch(new IdEntries(), new ByteWriter(), 16));
+        }
+        file.handle.sync();
+        file.release();
+        fixture.harness.getDisk().syncDirectory(IdIndexFixture.DIRECTORY);
+
+        var manifest = new ByteWriter().writeVarint(2);
+        var pendingPositions = new TreeSet<Long>();
+        for (IdKey key : pendingKeys) {
+            fixture.appendToLog(key);
+            pendingPositions.add((long) fixture.log.size());
+            manifest.writeBoolean(true).writeLong(HASH.hashKey(key.space(), key.high(), key.low()));
+            manifest.writeSignedVarint(key.space()).writeLong(key.high()).writeLong(key.low());
+            manifest.writeVarint(fixture.log.size()).writeSizedBytes(new byte[] {1});
+        }
+        manifest.writeBoolean(false)
+                .writeVarint(1)
+                .writeVarint(0)
+                .writeVarint(1)
+                .writeString(file.name);
+        manifest.writeVarint(layout.entryCount).writeVarint(1).writeVarint(PARTITION_POSITIONS);
+        manifest.writeBoolean(true).writeVarint(layout.pageCount);
+        // No hot or cold runs and no uploads; then nothing sealed, no summaries and no intervals.
+        manifest.writeInt(0).writeVarint(PARTITION_POSITIONS).writeInt(0);
+        var histogram = new PartitionHistogram(256, KEYED_HASH, null);
+        buffer.visitClaims(histogram::addId);
+        histogram.encode(manifest.writeVarint(1).writeVarint(0));
+        fixture.openIndex(new IdIndexFixture.Checkpoint(manifest.toByteArray(), fixture.log.size(), pendingPositions));
+        return fixture;
+    }
+
+    private static IdIndexFixture createFixture() {
+        return new IdIndexFixture(
+                1,
+                32 << 10,
+                Map.of("id_partition_positions", String.valueOf(PARTITION_POSITIONS), "id_buffer_entries", "500"));
+    }
+}
