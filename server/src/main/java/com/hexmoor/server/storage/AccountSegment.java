@@ -5,7 +5,7 @@ package com.hexmoor.server.storage;
  * visible pause.
  *
  * <p>Slots follow the Fibonacci hash, which spaces consecutive numbers evenly, so that they almost never collide. Some
- * strides cluster under it; a segment that measures long probes switches to a fully mixed hash until its next rebuild.
+ * strides cluster under it; a segment that measures long probes switches to a keyed mixed hash until its next rebuild.
  */
 final class AccountSegment {
     static final int RECORD_LONGS = 4;
@@ -35,19 +35,21 @@ final class AccountSegment {
 
     final long layout;
     final long[] records;
+    private final AccountPlacement placement;
     private int accountCount;
     private long totalDisplacement;
 
-    AccountSegment(int depth, boolean isMixed, int slotCount) {
+    AccountSegment(AccountPlacement placement, int depth, boolean isMixed, int slotCount) {
+        this.placement = placement;
 
         this.depth = depth;
         this.records = new long[slotCount * RECORD_LONGS];
         this.layout = (long) (records.length - TAIL_LONGS) << LENGTH_SHIFT | (isMixed ? MIXED_FLAG : 0) | depth;
     }
 
-    static int getHomeOffset(long layout, long number, long fibonacciHash) {
+    static int getHomeOffset(AccountPlacement placement, long layout, long number, long segmentHash) {
         // A shift uses only the low 6 bits of its distance, which are the depth.
-        long hash = (layout & MIXED_FLAG) != 0 ? AccountTable.hashAccount(number) : fibonacciHash << layout;
+        long hash = (layout & MIXED_FLAG) != 0 ? placement.mixNumber(number) : segmentHash << layout;
         return (int) Math.unsignedMultiplyHigh(hash, layout >>> LENGTH_SHIFT) & -RECORD_LONGS;
     }
 
@@ -73,7 +75,7 @@ final class AccountSegment {
 
     /** Stores a record and returns its offset. */
     int add(long key, long balance, long overdraftLimit, long metadata) {
-        int offset = getHomeOffset(layout, ~key, ~key * AccountTable.FIBONACCI_MULTIPLIER);
+        int offset = getHomeOffset(placement, layout, ~key, placement.hashNumber(~key));
         while (records[offset] != 0) {
             if (records[offset] == key) {
                 throw new IllegalStateException("account number=" + ~key + " already exists");
@@ -100,7 +102,7 @@ final class AccountSegment {
 
     /** Returns a new segment of the accounts whose hash has the given value under mask. */
     AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
-        var target = new AccountSegment(newDepth, isMixed, slotCount);
+        var target = new AccountSegment(placement, newDepth, isMixed, slotCount);
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
             if (isSelected(records[offset], mask, value)) {
                 target.add(
@@ -117,6 +119,6 @@ final class AccountSegment {
     }
 
     private boolean isSelected(long key, long mask, long value) {
-        return key != 0 && ((~key * AccountTable.FIBONACCI_MULTIPLIER) & mask) == value;
+        return key != 0 && (placement.hashNumber(~key) & mask) == value;
     }
 }

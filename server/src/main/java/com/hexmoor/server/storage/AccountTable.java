@@ -10,7 +10,9 @@ import static com.hexmoor.server.storage.AccountSegment.RECORD_LONGS;
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Padded;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,14 +29,13 @@ public final class AccountTable extends Padded {
     private static final int TAG_MASK = (1 << STATE_SHIFT) - 1;
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
 
-    /** 2^64 divided by the golden ratio. */
-    static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
-
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOT_COUNT = 8;
+    private static final double MIN_LOAD = 0.66;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
 
     private final int maxSegmentAccounts;
+    private final int maxSegmentSlots;
 
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
     private long stateHash;
@@ -45,21 +46,24 @@ public final class AccountTable extends Padded {
     private AccountSegment[] segments = new AccountSegment[1];
     private long[][] segmentRecords = new long[1][];
     private long[] segmentLayouts = new long[1];
+    private AccountPlacement placement;
     private int directoryDepth;
 
     private int accountCount;
     private long epoch;
     private long checkpointEpoch;
 
-    public AccountTable() {
-        this(5600);
+    public AccountTable(SipHash hasher) {
+        this(hasher, 5600);
     }
 
     /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
-    AccountTable(int maxSegmentAccounts) {
+    AccountTable(SipHash hasher, int maxSegmentAccounts) {
+        placement = new AccountPlacement(hasher, false);
         this.maxSegmentAccounts = maxSegmentAccounts;
+        maxSegmentSlots = (int) (maxSegmentAccounts / MIN_LOAD) + MIN_SLOT_COUNT;
 
-        installSegment(0, new AccountSegment(0, false, MIN_SLOT_COUNT));
+        installSegment(0, new AccountSegment(placement, 0, false, MIN_SLOT_COUNT));
     }
 
     /** Returns a well-mixed hash (the SplitMix64 finalizer). */
@@ -105,19 +109,60 @@ public final class AccountTable extends Padded {
         if (number < 0) {
             throw new IllegalArgumentException("account number=" + number + " is negative");
         }
-        long metadata = epoch << EPOCH_SHIFT | encodeState(state);
-        long hash = number * FIBONACCI_MULTIPLIER;
+        long slot = addRecord(number, balance, overdraftLimit, epoch << EPOCH_SHIFT | encodeState(state));
+        accountCount++;
+        stateHash += getHash(slot);
+        return slot;
+    }
+
+    private long addRecord(long number, long balance, long overdraftLimit, long metadata) {
+        long hash = placement.hashNumber(number);
         AccountSegment segment = segments[getDirectoryIndex(hash)];
-        if (segment.isFull()) {
+        // A split that separates few accounts leaves an oversized segment, which the next insertion splits again.
+        if (segment.isFull() || (segment.getSlotCount() > maxSegmentSlots && !placement.isKeyed())) {
+            if (segment.depth == MAX_DEPTH && segment.getAccountCount() > maxSegmentAccounts && !placement.isKeyed()) {
+                switchToKeyedHash();
+                return addRecord(number, balance, overdraftLimit, metadata);
+            }
             growSegment(hash, segment);
         } else if (segment.isClustered()) {
             installSegment(hash, segment.copyAccounts(0, 0, segment.depth, true, segment.getSlotCount()));
         }
         int index = getDirectoryIndex(hash);
         int offset = segments[index].add(~number, balance, overdraftLimit, metadata);
-        accountCount++;
-        stateHash += hashRecord(segmentRecords[index], offset);
         return (long) index << 32 | offset;
+    }
+
+    /** Rebuilds the table, once, because the Fibonacci hash cannot split a full segment any further. */
+    private void switchToKeyedHash() {
+        // A scan's progress is a prefix of the old hash.
+        activeSnapshots.forEach(snapshot -> snapshot.scanSegments(Long.MAX_VALUE));
+        var unmoved = new ArrayDeque<long[]>();
+        for (int index = 0; index < segments.length; index += 1 << (directoryDepth - segments[index].depth)) {
+            unmoved.add(segmentRecords[index]);
+        }
+        placement = new AccountPlacement(placement.hasher(), true);
+        allocateDirectory(0);
+        installSegment(0, new AccountSegment(placement, 0, false, MIN_SLOT_COUNT));
+        for (long[] records = unmoved.poll(); records != null; records = unmoved.poll()) {
+            for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+                if (records[offset + KEY] != 0) {
+                    addRecord(
+                            ~records[offset + KEY],
+                            records[offset + BALANCE],
+                            records[offset + LIMIT],
+                            records[offset + METADATA]);
+                }
+            }
+        }
+    }
+
+    /** Returns the slots of the largest segment, which bound the cost of a probe and of a rebuild. */
+    int getMaxSegmentSlotCount() {
+        return Arrays.stream(segments)
+                .mapToInt(AccountSegment::getSlotCount)
+                .max()
+                .orElseThrow();
     }
 
     /** Sizes an empty table for expectedCount accounts, so that loading them rebuilds few segments. */
@@ -132,7 +177,8 @@ public final class AccountTable extends Padded {
             long hash = index << 1 << (63 - directoryDepth);
             installSegment(
                     hash,
-                    new AccountSegment(directoryDepth, false, chooseSlotCount(hash, expectedCount >>> directoryDepth)));
+                    new AccountSegment(
+                            placement, directoryDepth, false, chooseSlotCount(hash, expectedCount >>> directoryDepth)));
         }
     }
 
@@ -287,6 +333,8 @@ public final class AccountTable extends Padded {
         /** Accounts whose hash prefix of MAX_DEPTH bits is below this have been scanned. Splits keep it aligned. */
         private int nextPrefix;
 
+        private boolean isComplete;
+
         private Snapshot(long firstVisitedEpoch, long startEpoch, AccountVisitor visitor) {
             this.firstVisitedEpoch = firstVisitedEpoch;
             this.startEpoch = startEpoch;
@@ -300,20 +348,26 @@ public final class AccountTable extends Padded {
          * @throws CorruptDataException if the records do not match the state hash at the start
          */
         public boolean advance(int slotBudget) {
-            for (long remaining = slotBudget; remaining > 0 && !isComplete(); ) {
+            isComplete = scanSegments(slotBudget);
+            if (isComplete && activeSnapshots.remove(this) && recomputedHash != expectedHash) {
+                throw new CorruptDataException(
+                        "accounts have hash=%016x, expected=%016x".formatted(recomputedHash, expectedHash));
+            }
+            return isComplete;
+        }
+
+        public boolean isComplete() {
+            return isComplete;
+        }
+
+        /** Returns whether every segment has been scanned. */
+        private boolean scanSegments(long slotBudget) {
+            for (long remaining = slotBudget; remaining > 0 && nextPrefix < 1 << MAX_DEPTH; ) {
                 AccountSegment segment = segments[nextPrefix >>> (MAX_DEPTH - directoryDepth)];
                 scanRecords(segment.records);
                 nextPrefix += 1 << (MAX_DEPTH - segment.depth);
                 remaining -= segment.getSlotCount();
             }
-            if (isComplete() && activeSnapshots.remove(this) && recomputedHash != expectedHash) {
-                throw new CorruptDataException(
-                        "accounts have hash=%016x, expected=%016x".formatted(recomputedHash, expectedHash));
-            }
-            return isComplete();
-        }
-
-        public boolean isComplete() {
             return nextPrefix == 1 << MAX_DEPTH;
         }
 
@@ -350,9 +404,9 @@ public final class AccountTable extends Padded {
     }
 
     private long getHomeSlot(long number) {
-        long hash = number * FIBONACCI_MULTIPLIER;
+        long hash = placement.hashNumber(number);
         int index = getDirectoryIndex(hash);
-        return (long) index << 32 | AccountSegment.getHomeOffset(segmentLayouts[index], number, hash);
+        return (long) index << 32 | AccountSegment.getHomeOffset(placement, segmentLayouts[index], number, hash);
     }
 
     private long probeFrom(long homeSlot, long number) {
@@ -383,7 +437,7 @@ public final class AccountTable extends Padded {
     }
 
     private void preserveRecord(long[] records, int offset) {
-        long prefix = (~records[offset + KEY] * FIBONACCI_MULTIPLIER) >>> (64 - MAX_DEPTH);
+        long prefix = placement.hashNumber(~records[offset + KEY]) >>> (64 - MAX_DEPTH);
         for (int index = 0; index < activeSnapshots.size(); index++) {
             Snapshot snapshot = activeSnapshots.get(index);
             if (prefix >= snapshot.nextPrefix) {
@@ -413,7 +467,7 @@ public final class AccountTable extends Padded {
 
     // Segments fill at the same rate, so the load after a rebuild varies to keep them from all growing at once.
     private static int chooseSlotCount(long seed, int accountCount) {
-        double load = 0.66 + (hashAccount(seed) & 0xFF) * (0.1 / 0xFF);
+        double load = MIN_LOAD + (hashAccount(seed) & 0xFF) * (0.1 / 0xFF);
         return (int) (accountCount / load) + MIN_SLOT_COUNT;
     }
 
@@ -427,13 +481,17 @@ public final class AccountTable extends Padded {
 
     private void doubleDirectory() {
         AccountSegment[] previous = segments;
-        int entryCount = 1 << ++directoryDepth;
-        segments = new AccountSegment[entryCount];
-        segmentRecords = new long[entryCount][];
-        segmentLayouts = new long[entryCount];
-        for (int index = 0; index < entryCount; index++) {
+        allocateDirectory(directoryDepth + 1);
+        for (int index = 0; index < segments.length; index++) {
             setDirectoryEntry(index, previous[index / 2]);
         }
+    }
+
+    private void allocateDirectory(int depth) {
+        directoryDepth = depth;
+        segments = new AccountSegment[1 << depth];
+        segmentRecords = new long[1 << depth][];
+        segmentLayouts = new long[1 << depth];
     }
 
     private void setDirectoryEntry(int index, AccountSegment segment) {

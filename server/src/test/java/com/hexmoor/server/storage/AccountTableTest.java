@@ -24,6 +24,8 @@ class AccountTableTest {
 
     private static final long[] STRIDES = {1, 1000, 832_040, 1L << 32, INVERSE_STRIDE};
 
+    private static final SipHash HASHER = new SipHash(1, 2);
+
     private record Account(long balance, long overdraftLimit, int state) {}
 
     private record PendingSnapshot(
@@ -38,7 +40,7 @@ class AccountTableTest {
     void matchesMapModelUnderOverlappingSnapshots(long seed) {
         var random = new Random(seed);
         long stride = STRIDES[(int) (seed % STRIDES.length)];
-        var table = new AccountTable(4 << (seed % 6));
+        var table = new AccountTable(HASHER, 4 << (seed % 6));
         var model = new HashMap<Long, Account>();
         var tags = new HashMap<Long, Integer>();
         Set<Long> changed = new HashSet<>();
@@ -83,7 +85,7 @@ class AccountTableTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 10, 832_040, 1L << 32, INVERSE_STRIDE})
     void findsEveryAccountAfterManySplits(long stride) {
-        var table = new AccountTable();
+        var table = new AccountTable(HASHER);
         for (int index = 0; index < 100_000; index++) {
             table.insert((index * stride) & Long.MAX_VALUE, index, 0, 0);
         }
@@ -96,11 +98,25 @@ class AccountTableTest {
     }
 
     @Test
+    void numbersWithOneFibonacciPrefixAreSpreadOverSmallSegments() {
+        var table = new AccountTable(HASHER);
+        LongStream.iterate(0, number -> number + INVERSE_STRIDE)
+                .filter(number -> number >= 0)
+                .limit(200_000)
+                .forEach(number -> {
+                    table.insert(number, 0, 0, 0);
+                    if (table.getAccountCount() % 2000 == 0) {
+                        assertThat(table.getMaxSegmentSlotCount()).isLessThan(12_000);
+                    }
+                });
+    }
+
+    @Test
     void hashDependsOnEveryField() {
         long[][] variants = {{1, 5, 7, 0}, {2, 5, 7, 0}, {1, 6, 7, 0}, {1, 5, 8, 0}, {1, 5, 7, 1}, {1, 5, 7, 2}};
         var hashes = new ArrayList<Long>();
         for (long[] fields : variants) {
-            var table = new AccountTable();
+            var table = new AccountTable(HASHER);
             table.insert(fields[0], fields[1], fields[2], (int) fields[3]);
             hashes.add(table.getHash());
         }
@@ -109,7 +125,7 @@ class AccountTableTest {
 
     @Test
     void incrementOmitsAccountsMarkedCheckpointed() {
-        var table = new AccountTable();
+        var table = new AccountTable(HASHER);
         table.insert(1, 10, 0, 0);
         table.insert(2, 20, 0, 0);
         table.markCheckpointed();
@@ -121,7 +137,7 @@ class AccountTableTest {
 
     @Test
     void snapshotDetectsCorruptRecord() {
-        var table = new AccountTable();
+        var table = new AccountTable(HASHER);
         long slot = table.insert(1, 10, 0, 0);
         // A misaligned handle makes this overwrite the low bits of the balance without updating the hash.
         table.setTag(slot + AccountSegment.BALANCE - AccountSegment.METADATA, 11);
@@ -131,7 +147,7 @@ class AccountTableTest {
 
     @Test
     void rejectsInvalidArguments() {
-        var table = new AccountTable();
+        var table = new AccountTable(HASHER);
         long slot = table.insert(1, 0, 0, 0);
         assertThatThrownBy(() -> table.insert(1, 0, 0, 0)).hasMessageContaining("number=1 already exists");
         assertThatThrownBy(() -> table.insert(-1, 0, 0, 0)).hasMessageContaining("number=-1");
@@ -157,7 +173,8 @@ class AccountTableTest {
     }
 
     private static long hashInRandomTables(Map<Long, Account> model, Random random) {
-        List<AccountTable> tables = List.of(new AccountTable(), new AccountTable(), new AccountTable());
+        List<AccountTable> tables =
+                List.of(new AccountTable(HASHER), new AccountTable(HASHER), new AccountTable(HASHER));
         var numbers = new ArrayList<>(model.keySet());
         Collections.shuffle(numbers, random);
         for (long number : numbers) {

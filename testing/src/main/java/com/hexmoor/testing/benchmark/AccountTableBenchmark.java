@@ -2,6 +2,7 @@ package com.hexmoor.testing.benchmark;
 
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.SipHash;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ public final class AccountTableBenchmark {
         int accountCount = Integer.parseInt(arguments[1]);
         LongUnaryOperator numbering = parseNumbering(arguments[2]);
         long emptyHeapBytes = measureHeapBytes();
-        var table = new AccountTable();
+        var table = new AccountTable(new SipHash(1, 2));
         long startNanos = System.nanoTime();
         for (int index = 0; index < accountCount; index++) {
             table.insert(numbering.applyAsLong(index), 1_000_000, 0, 0);
@@ -58,7 +59,7 @@ public final class AccountTableBenchmark {
                 .open(DIRECTORY + "/" + runtime.getDisk().list(DIRECTORY).getLast())) {
             System.out.printf("disk: %.1f B per account%n", file.getSize() / (double) accountCount);
         }
-        var copy = new AccountTable();
+        var copy = new AccountTable(new SipHash(1, 2));
         startNanos = System.nanoTime();
         new CheckpointStore(runtime, DIRECTORY).load(copy::put);
         printTime("checkpoint load", startNanos, accountCount);

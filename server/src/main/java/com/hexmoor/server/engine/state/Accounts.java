@@ -15,6 +15,7 @@ import com.hexmoor.server.graph.TermsStore;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.Locale;
@@ -45,7 +46,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
                 .settings()
                 .getString("scheduling", "deferred")
                 .toUpperCase(Locale.ROOT));
-        table = new AccountTable();
+        table = new AccountTable(SipHash.create(runtime.getCluster()));
         queues = new QueuePool(scheduling, this);
         queues.setTermsStore(this);
         sums = new PendingSums(queues, this);
