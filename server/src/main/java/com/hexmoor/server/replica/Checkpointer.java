@@ -6,12 +6,15 @@ import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.ids.IdIndex;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,10 @@ final class Checkpointer {
                     .writeSizedBytes(idManifest)
                     .writeSizedBytes(engineState)
                     .toByteArray();
+        }
+
+        LongHashSet decodeUndecidedPositions() {
+            return LedgerEngine.decodeUndecidedPositions(new ByteReader(engineState));
         }
 
         static Metadata decode(byte[] bytes) {
@@ -87,10 +94,10 @@ final class Checkpointer {
         return completedCount;
     }
 
-    /** Opens the files that a restart would use now. Returns null without a checkpoint, and while one is in progress. */
+    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, and during one. */
     @Nullable
     OpenSnapshot openSnapshot() {
-        if (attempt != null || checkpointPosition == 0) {
+        if (attempt != null || checkpointPosition == 0 || store.isDamaged()) {
             return null;
         }
         var snapshot = new OpenSnapshot(
@@ -100,17 +107,29 @@ final class Checkpointer {
                         history.getEndPosition(),
                         history.getByteCount(),
                         new ArrayList<>()),
-                new ArrayList<>());
-        snapshot.addFiles(ReplicaPart.CHECKPOINTS, store.openSnapshotFiles());
-        snapshot.addFiles(ReplicaPart.IDS, idIndex.openSnapshotFiles());
-        snapshot.addFiles(ReplicaPart.HISTORY, history.openSnapshotFiles());
+                new ArrayList<>(),
+                store::markDamaged);
+        try {
+            snapshot.addFiles(ReplicaPart.CHECKPOINTS, store.openSnapshotFiles());
+            snapshot.addFiles(ReplicaPart.IDS, idIndex.openSnapshotFiles());
+            snapshot.addFiles(ReplicaPart.HISTORY, history.openSnapshotFiles());
+        } catch (CorruptDataException damage) {
+            snapshot.close();
+            if (!store.isDamaged()) {
+                throw damage;
+            }
+            runtime.log(Level.WARNING, "checkpoint_damaged", "cause", String.valueOf(damage.getMessage()));
+            return null;
+        }
         return snapshot;
     }
 
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
-        if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
+        if (attempt == null && store.isDamaged()) {
+            attempt = new Attempt();
+        } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
                     && engine.getLastOperationPosition() == checkpointedOperationPosition) {
                 scheduleNext();

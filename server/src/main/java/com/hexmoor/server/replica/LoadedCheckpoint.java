@@ -1,8 +1,13 @@
 package com.hexmoor.server.replica;
 
 import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.replica.recovery.Generation;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
+import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.FileOwner;
+import com.hexmoor.server.storage.history.HistoryVerifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +16,31 @@ import org.jspecify.annotations.Nullable;
  * @param metadata null if there is no checkpoint
  */
 record LoadedCheckpoint(CheckpointStore store, Accounts accounts, Checkpointer.@Nullable Metadata metadata) {
-    /** Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks. */
-    static LoadedCheckpoint load(NodeRuntime runtime, String directory) {
-        var store = new CheckpointStore(runtime, directory);
+    /**
+     * Throws {@link com.hexmoor.server.runtime.CorruptDataException} if the files fail their checks, or the history does
+     * not match them. isCopy also checks the sealed segments, which a start must not spend time on.
+     */
+    static LoadedCheckpoint load(NodeRuntime runtime, Generation generation, boolean isCopy) {
+        var store = new CheckpointStore(runtime, generation.getDirectory(ReplicaPart.CHECKPOINTS));
         var accounts = new Accounts(runtime);
         accounts.reserveCapacity(store.readAccountCount());
         byte[] metadata = store.load(accounts::restoreAccount);
         accounts.markCheckpointed();
-        return new LoadedCheckpoint(store, accounts, metadata == null ? null : Checkpointer.Metadata.decode(metadata));
+        var loaded =
+                new LoadedCheckpoint(store, accounts, metadata == null ? null : Checkpointer.Metadata.decode(metadata));
+        loaded.verifyHistory(runtime.getDisk(), generation.getDirectory(ReplicaPart.HISTORY), isCopy);
+        return loaded;
+    }
+
+    private void verifyHistory(Disk disk, String directory, boolean isCopy) {
+        var history = new HistoryVerifier(
+                directory,
+                FileOwner.ofDirectory(directory),
+                name -> disk.exists(directory + "/" + name) ? disk.open(directory + "/" + name) : null,
+                metadata == null ? 0 : metadata.historyPosition());
+        if (isCopy) {
+            history.verifySealedSegments();
+        }
+        history.verifyUnsealedRecords(metadata == null ? _ -> false : metadata.decodeUndecidedPositions()::contains);
     }
 }

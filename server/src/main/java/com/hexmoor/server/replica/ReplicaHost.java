@@ -10,6 +10,7 @@ import com.hexmoor.server.replica.recovery.Generation;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
+import com.hexmoor.server.replica.recovery.RebuildWatchdog;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.recovery.SiblingStatus;
@@ -43,6 +44,7 @@ final class ReplicaHost {
     private final NodeServices services;
     private final GenerationCleanup cleanup;
 
+    private final RebuildWatchdog watchdog;
     private final String code;
     private final ReplicaDirectory directory;
     private final SnapshotClient snapshots;
@@ -68,6 +70,10 @@ final class ReplicaHost {
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
+        watchdog = new RebuildWatchdog(runtime, ledger);
+        if (directory.hasLostMarker()) {
+            reportRebuild("the marker file of its generation is missing");
+        }
         openReplica();
         new ReplicaMetrics(runtime, code, this).registerMetrics();
     }
@@ -144,6 +150,12 @@ final class ReplicaHost {
             if (current.restore != null) {
                 deadline = Math.min(deadline, current.restore.doWork(nowNanos, current.isRecovering(), snapshots));
             }
+            boolean isRestoring =
+                    current.restore != null && !current.restore.isComplete() && current.restore.getProblem() == null;
+            if (watchdog.pollMissingSource(nowNanos, current.catchUp, snapshots.isCopying() || isRestoring)) {
+                directory.findFallback(current.catchUp.getPosition()).ifPresent(this::reopenGeneration);
+                return nowNanos;
+            }
             current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
             if (!wasReady && isServing()) {
                 wasReady = true;
@@ -196,6 +208,7 @@ final class ReplicaHost {
     private void onPosition(Link link, SiblingStatus status) {
         getReplica().catchUp.onPosition(link, status.report().executedPosition());
         snapshots.onSiblingStatus(link.getPeer(), status);
+        watchdog.onSiblingStatus(link.getPeer(), status);
         if (status.isReady()) {
             cleanup.onSiblingReady(link.getPeer());
         }
@@ -216,7 +229,7 @@ final class ReplicaHost {
 
     /** Returns whether a sibling's disk may now be replaced. */
     boolean isReady() {
-        return isServing() && !isBackfilling();
+        return isServing() && !isBackfilling() && getReplica().maintenance.getDamagedSegmentCount() == 0;
     }
 
     boolean isBackfilling() {
@@ -279,6 +292,9 @@ final class ReplicaHost {
         } else if (isBackfilling()) {
             problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
                     + replica.maintenance.describeBackfill());
+        } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
+            problems.add(code + " serves, and is fetching intact copies of "
+                    + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
         } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
                     .map(oldest::getParticipant)
@@ -306,14 +322,16 @@ final class ReplicaHost {
         return services.loadQueues().get(ledger % services.loadQueues().size());
     }
 
-    /** Loads the checkpoint in path in the background, and passes it to open. onCorrupt handles a failure of either. */
+    /** Runs load in the background, and passes its result to open. onCorrupt handles a failure of either. */
     private void loadReplica(
-            String path, Function<LoadedCheckpoint, Replica> open, Consumer<CorruptDataException> onCorrupt) {
+            Supplier<LoadedCheckpoint> load,
+            Function<LoadedCheckpoint, Replica> open,
+            Consumer<CorruptDataException> onCorrupt) {
         getLoadQueue()
                 .<Supplier<LoadedCheckpoint>>compute(
                         () -> {
                             try {
-                                LoadedCheckpoint loaded = LoadedCheckpoint.load(runtime, path);
+                                LoadedCheckpoint loaded = load.get();
                                 return () -> loaded;
                             } catch (CorruptDataException cause) {
                                 return () -> {
@@ -340,7 +358,31 @@ final class ReplicaHost {
     }
 
     private void openReplica() {
-        loadReplica(directory.getDirectory(ReplicaPart.CHECKPOINTS), this::createReplica, this::startRebuild);
+        Generation current = directory.getCurrentGeneration();
+        loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, this::startRebuild);
+    }
+
+    /** Abandons a rebuild that has no source, unless the earlier files fail the checks of a start. */
+    private void reopenGeneration(Generation earlier) {
+        closeReplica();
+        loadReplica(
+                () -> LoadedCheckpoint.load(runtime, earlier, false),
+                loaded -> {
+                    Replica reopened = directory.adoptGeneration(earlier, () -> createReplica(loaded));
+                    runtime.log(Level.WARNING, "rebuild_abandoned", "ledger", code, "generation", earlier.number());
+                    return reopened;
+                },
+                cause -> {
+                    runtime.log(
+                            Level.ERROR,
+                            "generation_unusable",
+                            "ledger",
+                            code,
+                            "cause",
+                            String.valueOf(cause.getMessage()));
+                    watchdog.doubleTimeout();
+                    openReplica();
+                });
     }
 
     private void closeReplica() {
@@ -360,11 +402,13 @@ final class ReplicaHost {
                         next.getDirectory(ReplicaPart.HISTORY),
                         next.getDirectory(ReplicaPart.IDS));
         closeReplica();
-        getLoadQueue().execute(prepareBackfill, () -> {});
         loadReplica(
-                next.getDirectory(ReplicaPart.CHECKPOINTS),
+                () -> {
+                    prepareBackfill.run();
+                    return LoadedCheckpoint.load(runtime, next, true);
+                },
                 loaded -> {
-                    Replica installed = directory.adoptNextGeneration(() -> createReplica(loaded));
+                    Replica installed = directory.adoptGeneration(next, () -> createReplica(loaded));
                     snapshotCount++;
                     runtime.log(Level.INFO, "snapshot_installed", "ledger", code);
                     return installed;
@@ -381,12 +425,16 @@ final class ReplicaHost {
     }
 
     private void startRebuild(CorruptDataException cause) {
-        runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", String.valueOf(cause.getMessage()));
-        rebuildCount++;
+        reportRebuild(String.valueOf(cause.getMessage()));
         hasReachedTarget = false;
         durabilityTarget = new DurabilityTarget(runtime);
         directory.startGeneration();
         openReplica();
+    }
+
+    private void reportRebuild(String cause) {
+        runtime.log(Level.ERROR, "replica_rebuilding", "ledger", code, "cause", cause);
+        rebuildCount++;
     }
 
     private Replica createReplica(LoadedCheckpoint loaded) {

@@ -1,5 +1,13 @@
 package com.hexmoor.server.storage;
 
+import static com.hexmoor.server.storage.CheckpointReader.ACCOUNT_BLOCK;
+import static com.hexmoor.server.storage.CheckpointReader.FORMAT_VERSION;
+import static com.hexmoor.server.storage.CheckpointReader.FULL_SUFFIX;
+import static com.hexmoor.server.storage.CheckpointReader.HEADER_BLOCK;
+import static com.hexmoor.server.storage.CheckpointReader.METADATA_BLOCK;
+import static com.hexmoor.server.storage.CheckpointReader.checkHeader;
+import static com.hexmoor.server.storage.CheckpointReader.parseSequence;
+
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -9,6 +17,8 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +27,10 @@ import org.jspecify.annotations.Nullable;
  * and renamed to commit it. docs/storage.md gives the format.
  */
 public final class CheckpointStore {
-    private static final int FORMAT_VERSION = 1;
-    private static final String FULL_SUFFIX = ".full";
     private static final String INCREMENT_SUFFIX = ".increment";
     private static final Pattern COMMITTED_NAME = Pattern.compile("[0-9a-f]{16}\\.(full|increment)");
     private static final int MAX_INCREMENT_COUNT = 64;
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
-
-    // The first payload byte of a block.
-    private static final int HEADER_BLOCK = 0;
-    private static final int ACCOUNT_BLOCK = 1;
-    private static final int METADATA_BLOCK = 2;
 
     private final Disk disk;
     private final String directory;
@@ -35,6 +38,11 @@ public final class CheckpointStore {
     private final int blockBytes;
     private final long maxUnwrittenBytes;
 
+    /** The sizes of the files of the newest checkpoint, by name. */
+    private final Map<String, Long> chainSizes = new TreeMap<>();
+
+    private volatile boolean isDamaged;
+    private long chainChecksum;
     private long lastSequence;
     private long fullBytes;
     private long incrementBytes;
@@ -62,22 +70,14 @@ public final class CheckpointStore {
         }
         // A crashed process may have left its last rename unsynced, and the caller deletes files on the strength of it.
         disk.syncDirectory(directory);
-        int fullIndex = names.size() - 1;
-        while (!names.get(fullIndex).endsWith(FULL_SUFFIX)) {
-            if (--fullIndex < 0) {
-                throw new CorruptDataException("directory " + directory + " has increments but no full checkpoint");
-            }
-        }
-        long fullSequence = parseSequence(names.get(fullIndex));
-        byte[] metadata = null;
-        for (int index = fullIndex; index < names.size(); index++) {
-            String path = directory + "/" + names.get(index);
-            try (DiskFile file = disk.open(path)) {
-                metadata = readFile(file, path, fullSequence + index - fullIndex, visitor);
-                recordFile(index == fullIndex, file.getSize());
-            }
-        }
-        deleteFilesBefore(fullSequence);
+        var reader = new CheckpointReader(FileOwner.ofDirectory(directory), visitor);
+        byte[] metadata = reader.readChain(directory, names, name -> {
+            DiskFile file = disk.open(directory + "/" + name);
+            recordFile(name, file.getSize());
+            return file;
+        });
+        chainChecksum = reader.getChainChecksum();
+        deleteFilesBefore(lastSequence - incrementCount);
         return metadata;
     }
 
@@ -96,9 +96,18 @@ public final class CheckpointStore {
         }
     }
 
-    /** Returns true if there is no full checkpoint, or loading the increments would cost more than loading it. */
+    /** Makes the next checkpoint a full one, which replaces every file. Any thread may call it. */
+    public void markDamaged() {
+        isDamaged = true;
+    }
+
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    /** Returns true if there is no intact full checkpoint, or loading the increments would cost more than loading it. */
     public boolean needsFullCheckpoint() {
-        return incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
+        return isDamaged || incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }
 
     /** Starts a checkpoint that states no account count, and so loads more slowly. */
@@ -114,15 +123,28 @@ public final class CheckpointStore {
         if (!full && fullBytes == 0) {
             throw new IllegalStateException("an increment needs a full checkpoint in directory " + directory);
         }
+        if (full) {
+            isDamaged = false;
+        }
         activeWriter = new Writer(full, ++lastSequence, accountCount);
         return activeWriter;
     }
 
-    /** Opens the files of the newest checkpoint. No checkpoint may be in progress. */
+    /**
+     * Opens the files of the newest checkpoint. No checkpoint may be in progress.
+     *
+     * @throws CorruptDataException if one is missing, or has another size than it was written with
+     */
     public List<SnapshotFile> openSnapshotFiles() {
-        return listCommittedFiles().stream()
-                .map(name -> SnapshotFile.open(disk, directory + "/" + name, false))
-                .toList();
+        var files = new ArrayList<SnapshotFile>();
+        try {
+            chainSizes.forEach((name, size) -> files.add(SnapshotFile.open(disk, directory + "/" + name, size)));
+        } catch (CorruptDataException damage) {
+            files.forEach(opened -> opened.file().close());
+            markDamaged();
+            throw damage;
+        }
+        return files;
     }
 
     /** Abandons an uncommitted checkpoint. No file is created, renamed or deleted after this returns. */
@@ -145,10 +167,12 @@ public final class CheckpointStore {
         private @Nullable DiskFile file;
         private long fileBytes;
         private long syncedBytes;
+        private long checksum;
 
         private Writer(boolean isFull, long sequence, long accountCount) {
             this.isFull = isFull;
             this.sequence = sequence;
+            checksum = isFull ? CheckpointReader.startChecksum(FileOwner.ofDirectory(directory)) : chainChecksum;
             queue.execute(() -> file = queue.createFile(temporaryPath));
             writeBlock(beginBlock(HEADER_BLOCK, 32)
                     .writeVarint(FORMAT_VERSION)
@@ -184,9 +208,14 @@ public final class CheckpointStore {
             writeBlock(beginBlock(METADATA_BLOCK, metadata.length + 32).writeSizedBytes(metadata));
             queue.execute(this::publishFile, () -> {
                 activeWriter = null;
-                recordFile(isFull, fileBytes);
+                chainChecksum = checksum;
+                recordFile(getFileName(), fileBytes);
                 onDurable.run();
             });
+        }
+
+        private String getFileName() {
+            return "%016x%s".formatted(sequence, isFull ? FULL_SUFFIX : INCREMENT_SUFFIX);
         }
 
         private void writeBlock(ByteWriter block) {
@@ -196,7 +225,11 @@ public final class CheckpointStore {
 
         private void appendBlock(ByteWriter block) {
             if (file != null) {
+                if (block.getArray()[ChecksummedBlock.HEADER_BYTES] == METADATA_BLOCK) {
+                    block.writeLong(checksum);
+                }
                 ChecksummedBlock.seal(block, 0, fileBytes);
+                checksum = CheckpointReader.extendChecksum(checksum, block.getArray());
                 file.write(fileBytes, block.getArray(), 0, block.getLength());
                 fileBytes += block.getLength();
                 if (fileBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
@@ -210,7 +243,7 @@ public final class CheckpointStore {
             if (file != null) {
                 file.sync();
                 closeFile();
-                String path = "%s/%016x%s".formatted(directory, sequence, isFull ? FULL_SUFFIX : INCREMENT_SUFFIX);
+                String path = directory + "/" + getFileName();
                 queue.changeDirectory(() -> {
                     disk.rename(temporaryPath, path);
                     disk.syncDirectory(directory);
@@ -259,47 +292,17 @@ public final class CheckpointStore {
         return block.writeByte(type);
     }
 
-    /** Visits the accounts of one file, and returns its metadata. */
+    /** Visits the accounts of a common checkpoint, and returns its metadata. */
     public static byte[] readFile(DiskFile file, String path, long expectedSequence, AccountVisitor visitor) {
-        for (long offset = 0; ; ) {
-            byte[] block = ChecksummedBlock.read(file, path, offset);
-            offset += block.length;
-            var reader = new ByteReader(block);
-            reader.skip(ChecksummedBlock.HEADER_BYTES);
-            switch (reader.readByte()) {
-                case HEADER_BLOCK -> checkHeader(reader, path, expectedSequence);
-                case ACCOUNT_BLOCK -> decodeAccounts(reader, visitor);
-                case METADATA_BLOCK -> {
-                    return reader.readSizedBytes();
-                }
-                default -> throw new CorruptDataException("file " + path + " has a block of an unknown type");
-            }
-        }
+        return new CheckpointReader(null, visitor).readFile(file, path, expectedSequence);
     }
 
-    private static void checkHeader(ByteReader reader, String path, long expectedSequence) {
-        long version = reader.readVarint();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "file %s has format version=%d, expected=%d".formatted(path, version, FORMAT_VERSION));
+    private void recordFile(String name, long fileBytes) {
+        boolean isFull = name.endsWith(FULL_SUFFIX);
+        if (isFull) {
+            chainSizes.clear();
         }
-        long sequence = reader.readVarint();
-        if (sequence != expectedSequence) {
-            throw new CorruptDataException(
-                    "file %s has sequence=%d, expected=%d".formatted(path, sequence, expectedSequence));
-        }
-    }
-
-    private static void decodeAccounts(ByteReader reader, AccountVisitor visitor) {
-        while (reader.hasRemaining()) {
-            long number = reader.readVarint();
-            long balance = reader.readSignedVarint();
-            int flags = reader.readByte();
-            visitor.visitAccount(number, balance, (flags & 1) == 0 ? 0 : reader.readVarint(), flags >>> 1);
-        }
-    }
-
-    private void recordFile(boolean isFull, long fileBytes) {
+        chainSizes.put(name, fileBytes);
         fullBytes = isFull ? fileBytes : fullBytes;
         incrementBytes = isFull ? 0 : incrementBytes + fileBytes;
         incrementCount = isFull ? 0 : incrementCount + 1;
@@ -317,9 +320,5 @@ public final class CheckpointStore {
                 disk.delete(directory + "/" + name);
             }
         }
-    }
-
-    private static long parseSequence(String name) {
-        return Long.parseUnsignedLong(name, 0, 16, 16);
     }
 }

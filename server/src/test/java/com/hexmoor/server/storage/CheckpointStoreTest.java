@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointStoreTest {
     private static final String DIRECTORY = "USD/checkpoints";
@@ -144,6 +145,50 @@ class CheckpointStoreTest {
             disk.delete(disk.listPaths().get(deletedIndex));
             assertThatThrownBy(fixture::reloadAndCheck).isInstanceOf(CorruptDataException.class);
         }
+    }
+
+    @Test
+    void detectsCheckpointOfAnotherLedger() {
+        var fixture = new Fixture(3);
+        fixture.writeCheckpoint(true, 100);
+        var disk = fixture.harness.getDisk();
+        String path = disk.listPaths().getFirst();
+        disk.link(path, path.replace("USD", "EUR"));
+        var other = new CheckpointStore(fixture.harness.getRuntime(), DIRECTORY.replace("USD", "EUR"));
+        assertThatThrownBy(() -> other.load((_, _, _, _) -> {})).isInstanceOf(CorruptDataException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void detectsFileOfAnotherChain(int replacedIndex) {
+        List<Fixture> fixtures = List.of(new Fixture(3), new Fixture(4));
+        for (Fixture fixture : fixtures) {
+            fixture.writeCheckpoint(true, 100);
+            fixture.writeCheckpoint(false, 3);
+            fixture.writeCheckpoint(false, 3);
+        }
+        var disk = fixtures.getFirst().harness.getDisk();
+        String path = disk.listPaths().get(replacedIndex);
+        disk.replaceFile(path, fixtures.getLast().harness.getDisk().readFile(path));
+        assertThatThrownBy(fixtures.getFirst()::reloadAndCheck).isInstanceOf(CorruptDataException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotRefusesALostOrCutFileUntilAFullCheckpointReplacesIt(boolean isLost) {
+        var fixture = new Fixture(3);
+        fixture.writeCheckpoint(true, 100);
+        fixture.writeCheckpoint(false, 3);
+        var disk = fixture.harness.getDisk();
+        if (isLost) {
+            disk.loseFile(disk.listPaths().getFirst());
+        } else {
+            disk.truncateFile(disk.listPaths().getFirst(), 0);
+        }
+        assertThatThrownBy(fixture.store::openSnapshotFiles).isInstanceOf(CorruptDataException.class);
+        fixture.writeCheckpoint(fixture.store.needsFullCheckpoint(), 0);
+        assertThat(fixture.store.openSnapshotFiles()).hasSize(1);
+        fixture.reloadAndCheck();
     }
 
     @Test

@@ -14,7 +14,6 @@ import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
-import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.Slice;
@@ -82,7 +81,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 0,
                 replicaDirectory,
                 NodeServices.create(runtime),
-                LoadedCheckpoint.load(runtime, replicaDirectory.getDirectory(ReplicaPart.CHECKPOINTS)));
+                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false));
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }
 

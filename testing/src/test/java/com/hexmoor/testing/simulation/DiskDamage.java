@@ -90,7 +90,7 @@ final class DiskDamage {
         machine.getDisk().failNextSyncKeepingCache();
     }
 
-    private void recordLatentDamage(SimulatedMachine machine, String description) {
+    void recordLatentDamage(SimulatedMachine machine, String description) {
         recordDamage(machine, description);
         latentlyDamagedRoles.add(machine.getConfig().role());
     }
@@ -105,7 +105,7 @@ final class DiskDamage {
         supervisor.markDamaged(machine);
     }
 
-    private boolean isDamageable(NodeConfig node) {
+    boolean isDamageable(NodeConfig node) {
         return switch (node.role()) {
             case RELAY, GATEWAY -> false;
             case STANDBY -> true;

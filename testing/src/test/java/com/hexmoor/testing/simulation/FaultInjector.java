@@ -88,6 +88,11 @@ final class FaultInjector {
         }
     }
 
+    /** Schedules {@link FileFaults} within durationNanos, under the same limit on damaged zones. */
+    void scheduleFileFaults(long durationNanos, long seed) {
+        new FileFaults(context, supervisor, damage, seed).scheduleFaults(durationNanos);
+    }
+
     /** Ends every fault, and injects no more. Damaged data stays damaged. */
     void healFaults() {
         healed = true;

@@ -2,12 +2,16 @@ package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.replica.SnapshotVerifier;
+import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.List;
@@ -43,21 +47,26 @@ record ArchivedSnapshot(Archive archive, String directory) {
 
     OpenSnapshot openFiles(SnapshotManifest manifest) {
         return new OpenSnapshot(
-                manifest,
-                manifest.files().stream()
-                        .<DiskFile>map(entry -> ArchiveCache.openSequential(archive, getKey(entry)))
-                        .toList());
+                manifest, manifest.files().stream().map(this::openFile).toList(), () -> {});
     }
 
-    /** Throws CorruptDataException, and stays incomplete, if a file of snapshot is damaged. */
+    /** Throws CorruptDataException, and stays incomplete, unless a replica could start from the uploaded files. */
     void upload(OpenSnapshot snapshot) {
-        for (int index = 0; index < snapshot.handles().size(); index++) {
-            FileEntry entry = snapshot.manifest().files().get(index);
-            DiskFile file = snapshot.handles().get(index);
-            archive.replace(getKey(entry), ArchiveContent.of(file, entry.byteCount()));
-            entry.part()
-                    .verifyFile(
-                            ArchiveCache.openSequential(archive, getKey(entry)), getKey(entry), entry.isCanonical());
+        snapshot.measureFiles();
+        try {
+            for (int index = 0; index < snapshot.handles().size(); index++) {
+                FileEntry entry = snapshot.manifest().files().get(index);
+                archive.replace(
+                        getKey(entry), ArchiveContent.of(snapshot.handles().get(index), entry.byteCount()));
+                // The verifier reads the other parts whole.
+                if (entry.part() == ReplicaPart.HISTORY) {
+                    entry.part().verifyFile(openFile(entry), getKey(entry), entry.isCanonical());
+                }
+            }
+            SnapshotVerifier.verifySnapshot(directory, getOwner(), snapshot.manifest(), this::openFile);
+        } catch (CorruptDataException damage) {
+            snapshot.onDamage().run();
+            throw damage;
         }
         ChecksummedObjects.write(
                 archive, directory + MANIFEST_NAME, snapshot.manifest().encode(new ByteWriter()));
@@ -70,6 +79,15 @@ record ArchivedSnapshot(Archive archive, String directory) {
 
     String getKey(FileEntry entry) {
         return directory + entry.part().name().toLowerCase(Locale.ROOT) + "-" + entry.name();
+    }
+
+    private DiskFile openFile(FileEntry entry) {
+        return ArchiveCache.openSequential(archive, getKey(entry));
+    }
+
+    /** Every snapshot's directory starts with "ledgers/CODE/". */
+    private FileOwner getOwner() {
+        return FileOwner.ofLedger(directory.split("/", 3)[1]);
     }
 
     private static String getRoot(String ledgerCode) {

@@ -54,6 +54,9 @@ public final class CatchUp {
      */
     private long activeNanos;
 
+    /** The last position after which a sequencer no longer had the operations. */
+    private long truncatedPosition = -1;
+
     private @Nullable String problem;
 
     /** memoryBytes is the replica's share of the heap. */
@@ -88,6 +91,11 @@ public final class CatchUp {
     /** Returns the end of the input that the replica has received. */
     public long getPosition() {
         return inbox.getCursor().position();
+    }
+
+    /** Returns whether the replica has received no input since a sequencer reported that the log starts later. */
+    boolean isBehindLog() {
+        return isActive() && truncatedPosition == getPosition();
     }
 
     /** Returns whether a sibling has reported position or a later one, or may still do so in its first reply. */
@@ -179,6 +187,7 @@ public final class CatchUp {
         } else if (status == Slice.STATUS_CONTRADICTED) {
             setContradicted();
         } else if (status == Slice.STATUS_TRUNCATED && isPending(link)) {
+            truncatedPosition = getPosition();
             problem = "the log no longer has its operations after position "
                     + inbox.getCursor().position() + ", so it waits for a sibling";
         }

@@ -2,33 +2,49 @@ package com.hexmoor.server.replica.recovery;
 
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.storage.FileOwner;
+import com.hexmoor.server.storage.history.HistoryExtent;
 import com.hexmoor.server.storage.history.Version1History;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the directories of a replica. A rebuild starts a new generation and keeps the oldest earlier history until the
- * new one has caught up, so that a fault on every replica at once destroys nothing.
+ * Names the directories of a replica. A rebuild starts a new generation and keeps the oldest and the longest earlier
+ * history until the new one has caught up, so that a fault on every replica at once destroys nothing.
  */
 public final class ReplicaDirectory {
     private static final String MARKER_PREFIX = "generation-";
+    private static final Pattern HISTORY_NAME = Pattern.compile("history-([0-9]{1,9})");
 
     private final Disk disk;
     private final String root;
+    private final boolean hasLostMarker;
     private int generation;
+
+    /** The generations before this one are deleted, or will be. */
+    private int firstKeptGeneration;
+
     private boolean hasEarlierGeneration;
 
     public ReplicaDirectory(Disk disk, String ledgerCode) {
         this.disk = disk;
-        root = "ledgers/" + ledgerCode;
-        List<Integer> generations = listGenerations();
-        if (generations.isEmpty()) {
+        root = FileOwner.ofLedger(ledgerCode).root();
+        OptionalInt lastMarked = listMarkers().max();
+        // Without any marker, files may be a partial snapshot as well as the only copy. They become an earlier
+        // generation.
+        generation = lastMarked.orElseGet(() -> listHistories().max().orElse(0));
+        hasLostMarker = lastMarked.isEmpty() && generation > 0;
+        if (lastMarked.isEmpty()) {
             startGeneration();
         } else {
-            generation = generations.getLast();
-            hasEarlierGeneration = generations.size() > 1;
+            hasEarlierGeneration = !listGenerationsBefore(generation).isEmpty();
             clearNextGeneration();
         }
         if (Version1History.isPresent(disk, getDirectory(ReplicaPart.HISTORY))) {
@@ -42,6 +58,15 @@ public final class ReplicaDirectory {
     public @Nullable Version1History openMigratedHistory() {
         String previous = getDirectory(ReplicaPart.HISTORY, generation - 1);
         return Version1History.isPresent(disk, previous) ? new Version1History(disk, previous) : null;
+    }
+
+    /** Returns whether the start found a history without any generation's marker, and so began a rebuild. */
+    public boolean hasLostMarker() {
+        return hasLostMarker;
+    }
+
+    public Generation getCurrentGeneration() {
+        return new Generation(root, generation);
     }
 
     public String getDirectory(ReplicaPart part) {
@@ -65,15 +90,31 @@ public final class ReplicaDirectory {
         return new Generation(root, generation + 1);
     }
 
-    /** Switches to the copied snapshot in the next generation, unless openReplica throws CorruptDataException on it. */
-    public <T> T adoptNextGeneration(Supplier<T> openReplica) {
-        generation++;
+    /** Returns the earlier generation with the longest history, if that ends after position. */
+    public Optional<Generation> findFallback(long position) {
+        return findLongest(listKeptGenerations())
+                .filter(number -> readExtent(number).endPosition() > position)
+                .map(number -> new Generation(root, number));
+    }
+
+    /**
+     * Switches to adopted, unless openReplica throws CorruptDataException on it. That is a copied snapshot in the next
+     * generation, or the result of {@link #findFallback}.
+     */
+    public <T> T adoptGeneration(Generation adopted, Supplier<T> openReplica) {
+        int previous = generation;
+        generation = adopted.number();
         try {
             T replica = openReplica.get();
+            for (int later = previous; later > generation; later--) {
+                // The marker goes first, so that no start opens a generation that is partly deleted.
+                deleteMarker(later);
+                deleteFiles(later);
+            }
             commitGeneration();
             return replica;
         } catch (CorruptDataException exception) {
-            generation--;
+            generation = previous;
             throw exception;
         }
     }
@@ -86,20 +127,30 @@ public final class ReplicaDirectory {
     public Runnable takeDeletionTask() {
         hasEarlierGeneration = false;
         int keptGeneration = generation;
-        return () -> listGenerations().stream()
-                .filter(earlier -> earlier < keptGeneration)
-                .forEach(this::deleteGeneration);
+        firstKeptGeneration = generation;
+        return () -> listGenerationsBefore(keptGeneration).forEach(this::deleteGeneration);
     }
 
     private void commitGeneration() {
-        List<Integer> earlier = listGenerations();
+        List<Integer> earlier = listKeptGenerations();
         Arrays.stream(ReplicaPart.values())
                 .map(this::getDirectory)
                 .filter(directory -> !disk.list(directory).isEmpty())
                 .forEach(disk::syncDirectory);
         writeMarker();
         hasEarlierGeneration = !earlier.isEmpty();
-        earlier.stream().skip(1).forEach(this::deleteGeneration);
+        if (earlier.size() > 1) {
+            int longest = findLongest(earlier).orElseThrow();
+            earlier.stream().skip(1).filter(number -> number != longest).forEach(this::deleteGeneration);
+        }
+    }
+
+    private Optional<Integer> findLongest(List<Integer> numbers) {
+        return numbers.stream().max(Comparator.comparing(this::readExtent, HistoryExtent.ORDER));
+    }
+
+    private HistoryExtent readExtent(int number) {
+        return HistoryExtent.readExtent(disk, getDirectory(ReplicaPart.HISTORY, number));
     }
 
     private void writeMarker() {
@@ -109,7 +160,12 @@ public final class ReplicaDirectory {
 
     private void deleteGeneration(int deleted) {
         deleteFiles(deleted);
+        deleteMarker(deleted);
+    }
+
+    private void deleteMarker(int deleted) {
         disk.delete(root + "/" + MARKER_PREFIX + deleted);
+        disk.syncDirectory(root);
     }
 
     private void deleteFiles(int deleted) {
@@ -123,12 +179,34 @@ public final class ReplicaDirectory {
         }
     }
 
-    private List<Integer> listGenerations() {
+    private List<Integer> listKeptGenerations() {
+        return listGenerationsBefore(generation).stream()
+                .filter(number -> number >= firstKeptGeneration)
+                .toList();
+    }
+
+    /** Includes those that have lost their markers. */
+    private List<Integer> listGenerationsBefore(int limit) {
+        return IntStream.concat(listMarkers(), listHistories())
+                .filter(number -> number < limit)
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+    }
+
+    private IntStream listMarkers() {
         return disk.list(root).stream()
                 .filter(name -> name.startsWith(MARKER_PREFIX))
-                .map(name -> Integer.parseInt(name.substring(MARKER_PREFIX.length())))
-                .sorted()
-                .toList();
+                .mapToInt(name -> Integer.parseInt(name.substring(MARKER_PREFIX.length())));
+    }
+
+    private IntStream listHistories() {
+        return disk.listDirectories(root).stream()
+                .map(HISTORY_NAME::matcher)
+                .filter(name ->
+                        name.matches() && !disk.list(root + "/" + name.group()).isEmpty())
+                .mapToInt(name -> Integer.parseInt(name.group(1)));
     }
 
     private String getDirectory(ReplicaPart part, int partGeneration) {

@@ -36,6 +36,9 @@ public final class SnapshotDownload {
     /** A source serves requests in turn, so with requests of one size a larger window gets a larger share. */
     private static final int MAX_REQUEST_BYTES = 256 << 10;
 
+    /** A copy has a descriptor until it is verified, which can be slower than the network. */
+    private static final int MAX_COPIES_PER_SOURCE = 32;
+
     private static final class SourceState {
         final Source source;
         final Map<FileEntry, FileCopy> copies = new LinkedHashMap<>();
@@ -154,7 +157,8 @@ public final class SnapshotDownload {
     }
 
     private @Nullable FileCopy assignFile(SourceState state) {
-        for (var entries = unassignedFiles.iterator(); entries.hasNext(); ) {
+        for (var entries = unassignedFiles.iterator();
+                state.copies.size() < MAX_COPIES_PER_SOURCE && entries.hasNext(); ) {
             FileEntry entry = entries.next();
             if (isPrimary(state) || (entry.isCanonical() && state.source.hasFile(entry))) {
                 entries.remove();

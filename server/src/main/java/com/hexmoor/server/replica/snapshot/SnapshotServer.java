@@ -29,8 +29,7 @@ public final class SnapshotServer {
         long lastUseNanos;
 
         /** Null before the replica can open it, and after the session. */
-        @Nullable
-        OpenSnapshot snapshot;
+        volatile @Nullable OpenSnapshot snapshot;
 
         Session(Link link, long requestId, long nowNanos) {
             this.link = link;
@@ -89,14 +88,36 @@ public final class SnapshotServer {
             OpenSnapshot opened = session.snapshot == null ? openSnapshot.get() : null;
             if (opened != null) {
                 session.snapshot = opened;
-                ByteWriter reply = localRange.get().encode(startReply(MessageType.SNAPSHOT_MANIFEST, session, 0));
-                MessageFragments.sendMessage(session.link, opened.manifest().encode(reply));
+                sendManifest(session, opened);
             }
         }
     }
 
     public void close() {
         closeSessions(_ -> true);
+    }
+
+    /** A snapshot with a missing or stale segment gets no manifest. The history repairs that segment. */
+    private void sendManifest(Session session, OpenSnapshot opened) {
+        ByteWriter reply = localRange.get().encode(startReply(MessageType.SNAPSHOT_MANIFEST, session, 0));
+        Supplier<Boolean> measure = () -> {
+            try {
+                if (session.snapshot != null) {
+                    opened.measureFiles();
+                    opened.manifest().encode(reply);
+                }
+                return true;
+            } catch (CorruptDataException damage) {
+                return false;
+            }
+        };
+        readQueue.compute(measure, isIntact -> {
+            if (!isIntact) {
+                closeSessions(session::equals);
+            } else if (session.snapshot != null) {
+                MessageFragments.sendMessage(session.link, reply);
+            }
+        });
     }
 
     private void closeSessions(Predicate<Session> isEnded) {

@@ -1,11 +1,9 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
-import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ArchivedIdFiles;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.history.SealedFileFetcher.Result;
@@ -25,12 +23,10 @@ import org.jspecify.annotations.Nullable;
  * snapshot would remove one copy of them without a read-back, and three would leave only the archive's.
  *
  * <p>Segments come first, newest first, and each shortens the deleted prefix. Once the node has no room for more, a segment
- * is only checked in the archive, as before any deletion. Then come the id files. The file {@value #FILE_NAME} holds the
+ * is only checked in the archive, as before any deletion. Then come the id files. {@link SnapshotBase} holds the
  * range until the end, so a restart repeats the pass, and adopts the files that are present.
  */
 final class Backfill {
-    static final String FILE_NAME = "backfill";
-
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
     private static final long PERMIT_POLL_NANOS = 50_000_000;
 
@@ -101,10 +97,8 @@ final class Backfill {
         List<String> idNames = keepsFiles ? idFiles.listLocalFiles(Long.MAX_VALUE) : List.of();
         Disk disk = store.directory.disk;
         return () -> {
-            try (DiskFile file = disk.open(historyDirectory + "/" + FILE_NAME)) {
-                HistoryFormat.writeBlock(file, 0, range.encode(new ByteWriter()));
-                file.sync();
-            }
+            var directory = new HistoryDirectory(disk, historyDirectory);
+            new SnapshotBase(SnapshotBase.readFiles(directory::openIfPresent).omitted(), range).writeFiles(directory);
             for (String name : store.directory.listNames()) {
                 if (HistoryFormat.parseNumber(name) < segmentCount) {
                     linkIfAbsent(disk, store.directory.getPath(name), historyDirectory + "/" + name);
@@ -261,8 +255,12 @@ final class Backfill {
         while (hasSegmentsLeft(prefix) && start.segmentCount() - prefix.segmentCount() < maxCount) {
             long number = prefix.segmentCount() - 1;
             try (SharedFile local = openSegment(number)) {
-                SegmentRange range =
-                        SegmentFooter.read(local.file, local.path, number).range();
+                SegmentFooter footer = SegmentFooter.read(local.file, local.path, number);
+                footer.requireDecided(local.path);
+                SegmentRange range = footer.range();
+                if (range.lastPosition() != prefix.lastPosition()) {
+                    break;
+                }
                 prefix = new SegmentPrefix(number, range.afterPosition(), prefix.byteCount() - local.file.getSize());
             } catch (CorruptDataException absentOrDamaged) {
                 break;
@@ -359,10 +357,10 @@ final class Backfill {
     private void commitCompletion() {
         long olderNumber = remaining.segmentCount() - 1;
         Supplier<BackfillRange> task = () -> {
-            store.directory.delete(SegmentStore.BASE_FILE_NAME);
+            store.directory.delete(SnapshotBase.BASE_FILE_NAME);
             // The previous generation may have been closed before it removed this segment's files.
             store.removeFiles(olderNumber);
-            store.directory.delete(FILE_NAME);
+            store.directory.delete(SnapshotBase.BACKFILL_FILE_NAME);
             store.directory.syncEntries();
             return BackfillRange.EMPTY;
         };

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,8 +279,9 @@ public final class History {
     }
 
     /**
-     * Runs reader on queue over the records through the last mark, with the outcomes that are set so far. Corruption
-     * that it finds is rethrown from {@link #doWork}.
+     * Runs reader on queue over the records through the last mark, with the outcomes that are set so far. A reader
+     * that throws {@link CorruptDataException} fails only itself, because the same request may fail on every replica. The
+     * unsealed records are then verified, and only their damage is rethrown from {@link #doWork}.
      */
     public <T> void scan(
             BackgroundQueue queue,
@@ -297,7 +299,15 @@ public final class History {
             Consumer<T> onRead,
             Consumer<HistoryUnavailableException> onUnavailable) {
         var scanner = new HistoryScanner(store, tail, position);
-        tasks.compute(queue, () -> reader.apply(scanner), onRead, onUnavailable);
+        Supplier<T> task = () -> {
+            try {
+                return reader.apply(scanner);
+            } catch (CorruptDataException failure) {
+                scanner.verifyUnsealedBlocks();
+                throw new HistoryUnavailableException(failure);
+            }
+        };
+        tasks.compute(queue, task, onRead, onUnavailable);
     }
 
     /** Runs onDurable once the records through the last mark, and the outcomes that are set so far, are durable. */
@@ -308,6 +318,7 @@ public final class History {
     /** Starts due background work, and returns when to call again. Every record through decidedPosition has its outcome. */
     public long doWork(long nowNanos, long decidedPosition) {
         tasks.throwIfCorrupt();
+        tail.decidedPosition = decidedPosition;
         sealer.doWork(decidedPosition);
         return tail.doWork(nowNanos);
     }
@@ -316,7 +327,12 @@ public final class History {
     public List<SnapshotFile> openSnapshotFiles() {
         // The journal is opened first, because the other files already hold whatever it names.
         var files = new ArrayList<>(List.of(tail.journal.openSnapshotFile()));
-        store.openSnapshotFiles(getDeletable(), files);
+        try {
+            store.openSnapshotFiles(getDeletable(), tail.getDurable().fullCount(), files);
+        } catch (CorruptDataException damage) {
+            files.forEach(opened -> opened.file().close());
+            throw damage;
+        }
         return files;
     }
 
@@ -327,7 +343,7 @@ public final class History {
             HistoryFormat.verifyBlocks(file, path);
         }
         if (isCanonical) {
-            SegmentFooter.read(file, path);
+            SegmentFooter.read(file, path).requireDecided(path);
         }
     }
 

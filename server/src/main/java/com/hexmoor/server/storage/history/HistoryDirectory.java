@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.storage.FileOwner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -18,7 +19,7 @@ final class HistoryDirectory {
     private static final Object SYNC_LOCK = new Object();
 
     final Disk disk;
-
+    final FileOwner owner;
     private final String directory;
     private final List<SharedFile> unsyncedFiles = new ArrayList<>();
     private boolean isDirectoryUnsynced;
@@ -27,6 +28,7 @@ final class HistoryDirectory {
     HistoryDirectory(Disk disk, String directory) {
         this.disk = disk;
         this.directory = directory;
+        owner = FileOwner.ofDirectory(directory);
     }
 
     String getPath(String name) {
@@ -69,11 +71,13 @@ final class HistoryDirectory {
     /** Durably and atomically replaces the file name with the complete file source. */
     void replace(SharedFile source, String name) {
         source.file.sync();
-        synchronized (this) {
-            checkOpen();
-            disk.rename(source.path, getPath(name));
-        }
+        renameFile(source, name);
         syncEntries();
+    }
+
+    synchronized void renameFile(SharedFile source, String name) {
+        checkOpen();
+        disk.rename(source.path, getPath(name));
     }
 
     /** Makes creations, renames and deletions durable. */

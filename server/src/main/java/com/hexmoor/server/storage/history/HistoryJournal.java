@@ -1,11 +1,8 @@
 package com.hexmoor.server.storage.history;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.SnapshotFile;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The file that commits a history: a sequence of checksummed frames, of which the first holds the complete state and each
@@ -24,43 +21,46 @@ final class HistoryJournal {
         this.directory = directory;
     }
 
-    /** Returns the leading valid frames, and makes them durable, because a crashed process may not have. */
-    List<ByteReader> recoverFrames() {
-        var frames = new ArrayList<ByteReader>();
+    /** See {@link JournalState}. */
+    JournalState readState(long checkpointPosition) {
         try (SharedFile journal = directory.openIfPresent(FILE_NAME)) {
-            if (journal == null) {
-                return frames;
-            }
-            journal.file.sync();
-            directory.syncEntries();
-            do {
-                frames.add(HistoryFormat.readBlock(journal.file, journal.path, endOffset));
-                endOffset += frames.getLast().getArray().length;
-            } while (endOffset < journal.file.getSize());
-        } catch (CorruptDataException invalidFrame) {
-            // The first frame was synced before the file got its name, so only a later one can be torn.
-            if (frames.isEmpty()) {
-                throw invalidFrame;
-            }
-            try (SharedFile journal = directory.openOrCreate(FILE_NAME)) {
-                journal.file.truncate(endOffset);
-            }
+            return new JournalState(
+                    journal == null ? null : journal.file,
+                    directory.getPath(FILE_NAME),
+                    directory.owner,
+                    checkpointPosition);
         }
-        return frames;
     }
 
-    /** Any thread may call it. */
+    /** Cuts the file to the frames of state, and makes them durable, because a crashed process may not have. */
+    void recoverFile(JournalState state) {
+        endOffset = state.endOffset;
+        try (SharedFile journal = directory.openIfPresent(FILE_NAME)) {
+            if (journal != null) {
+                journal.file.truncate(endOffset);
+                journal.file.sync();
+                directory.syncEntries();
+            }
+        }
+    }
+
+    /** Any thread may call it. It throws {@link CorruptDataException} if the file lacks a frame. */
     SnapshotFile openSnapshotFile() {
         synchronized (appendLock) {
-            return SnapshotFile.open(directory.disk, directory.getPath(FILE_NAME), false);
+            return SnapshotFile.open(directory.disk, directory.getPath(FILE_NAME), endOffset);
         }
     }
 
     /** Durably replaces the journal with a complete frame. This must precede a process's first append. */
     void replaceFrames(ByteWriter frame) {
         try (SharedFile journal = directory.create(FILE_NAME + ".tmp")) {
-            endOffset = HistoryFormat.writeBlock(journal.file, 0, frame);
-            directory.replace(journal, FILE_NAME);
+            long frameBytes = HistoryFormat.writeBlock(journal.file, 0, frame);
+            journal.file.sync();
+            synchronized (appendLock) {
+                directory.renameFile(journal, FILE_NAME);
+                endOffset = frameBytes;
+            }
+            directory.syncEntries();
         }
     }
 

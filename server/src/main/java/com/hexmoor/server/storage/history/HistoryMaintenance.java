@@ -90,6 +90,11 @@ public final class HistoryMaintenance {
         return backfill != null && !backfill.isComplete();
     }
 
+    /** Returns the number of sealed segments that wait for a repair. */
+    public int getDamagedSegmentCount() {
+        return history.store.damagedNumbers.size();
+    }
+
     public String describeBackfill() {
         return backfill == null ? "" : backfill.describeProgress();
     }
@@ -102,6 +107,7 @@ public final class HistoryMaintenance {
     /**
      * Returns a blocking task that makes the snapshot in the two directories backfill siblingRange, and links this
      * replica's archived files into them. It must run after this replica has closed, and before the snapshot is opened.
+     * It throws CorruptDataException if the snapshot is damaged.
      */
     public Runnable createBackfillTask(BackfillRange siblingRange, String historyDirectory, String idDirectory) {
         return backfill == null || siblingRange.equals(BackfillRange.EMPTY)

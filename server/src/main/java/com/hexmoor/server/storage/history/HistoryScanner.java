@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.wire.LogCursor;
@@ -18,6 +19,7 @@ public final class HistoryScanner {
     private final long segmentBytes;
     private final SegmentPrefix sealed;
     private final long writtenPosition;
+    private final long decidedPosition;
     private final List<RecordBlock.Encoded> unwrittenBlocks;
     private final LateOutcomes lateOutcomes;
     private final BlockReader reader = new BlockReader();
@@ -36,6 +38,7 @@ public final class HistoryScanner {
         endMark = tail.getMark();
         segmentBytes = tail.segmentBytes;
         sealed = store.sealed;
+        decidedPosition = tail.decidedPosition;
         writtenPosition = tail.getWritten().writtenPosition();
         unwrittenBlocks =
                 maxPosition <= writtenPosition ? List.of() : tail.blocks.encodeUnwrittenBlocks(endMark.position());
@@ -203,7 +206,34 @@ public final class HistoryScanner {
         }
     }
 
+    /** Reads every block after the sealed segments, and throws {@link CorruptDataException} if one is damaged. */
+    void verifyUnsealedBlocks() {
+        var verifier = new BlockReader();
+        for (long position = sealed.lastPosition() + 1; loadBlock(verifier, position); ) {
+            position = verifier.block.getLastPosition() + 1;
+        }
+    }
+
+    /** Refuses a block that has lost an outcome, because some readers take an undecided record to have had no effect. */
     private boolean loadBlock(BlockReader target, long position) {
+        if (!loadUncheckedBlock(target, position)) {
+            return false;
+        }
+        RecordBlock loaded = target.block;
+        for (int recordIndex = 0;
+                !loaded.isDecided()
+                        && recordIndex < loaded.getCount()
+                        && loaded.getPosition(recordIndex) <= decidedPosition;
+                recordIndex++) {
+            if (loaded.getOutcome(recordIndex) == Outcome.UNDECIDED) {
+                throw new CorruptDataException(
+                        "the history lacks the outcome of position=" + loaded.getPosition(recordIndex));
+            }
+        }
+        return true;
+    }
+
+    private boolean loadUncheckedBlock(BlockReader target, long position) {
         if (position <= writtenPosition) {
             target.loadBlock(store, lateOutcomes, position);
             return true;

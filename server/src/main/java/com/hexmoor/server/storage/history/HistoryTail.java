@@ -1,6 +1,5 @@
 package com.hexmoor.server.storage.history;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -9,9 +8,7 @@ import com.hexmoor.server.runtime.SettingConflictException;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +17,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * first frame: byte version, varint segment size, then the fields of any frame
- * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state
+ * frame:       last mark, prefixes, marks, late outcomes, varint block count, sized blocks, the writer's state, owner
  * </pre>
  */
 final class HistoryTail {
@@ -45,7 +42,10 @@ final class HistoryTail {
     final HistoryJournal journal;
 
     /** Replaced, never emptied, when segments are rewritten: a scanner may still be reading their earlier files. */
-    LateOutcomes lateOutcomes = new LateOutcomes();
+    LateOutcomes lateOutcomes;
+
+    /** Every record through this position has had its outcome set. */
+    long decidedPosition;
 
     private final NodeRuntime runtime;
     private final SegmentStore store;
@@ -86,34 +86,26 @@ final class HistoryTail {
         this.tasks = tasks;
         journal = new HistoryJournal(store.directory);
         String journalPath = store.directory.getPath(HistoryJournal.FILE_NAME);
-        List<ByteReader> frames = journal.recoverFrames();
+        JournalState state = journal.readState(minPosition);
         long configuredBytes = runtime.getCluster().settings().getLong("history_segment_bytes", 32 << 20);
         segmentBytes = Long.highestOneBit(Math.clamp(configuredBytes, 4096, 1 << 30));
-        if (!frames.isEmpty()) {
-            HistoryFormat.readVersion(frames.getFirst(), journalPath);
-            long storedBytes = frames.getFirst().readVarint();
-            // A replica that is rebuilt with another size would cut other segments than those in the archive.
-            if (storedBytes != segmentBytes) {
-                throw new SettingConflictException("history_segment_bytes=%d cannot change: %s was created with %d"
-                        .formatted(configuredBytes, journalPath, storedBytes));
-            }
+        // A replica that is rebuilt with another size would cut other segments than those in the archive.
+        if (state.endOffset > 0 && state.segmentBytes != segmentBytes) {
+            throw new SettingConflictException("history_segment_bytes=%d cannot change: %s was created with %d"
+                    .formatted(configuredBytes, journalPath, state.segmentBytes));
         }
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);
         blocks = new RecentBlocks(segmentBytes, memoryBytes);
         writer = new SegmentWriter(store, segmentBytes, blocksPerWrite * WRITE_BYTES_PER_BLOCK);
-        var blocksByFirstPosition = new TreeMap<Long, byte[]>();
-        frames.forEach(frame -> restoreFrame(frame, blocksByFirstPosition));
-        if (mark.position() < minPosition) {
-            throw new CorruptDataException("history file=%s ends at position=%d, before checkpointPosition=%d"
-                    .formatted(journalPath, mark.position(), minPosition));
-        }
-        store.recoverDeletions();
-        writer.recoverFiles();
+        mark = state.mark;
+        journal.recoverFile(state);
+        store.restoreState(state);
+        writer.recoverFiles(state);
         written = writer.getProgress();
         durable = written;
-        blocksByFirstPosition.tailMap(written.writtenPosition(), false).values().forEach(blocks::restoreBlock);
-        lateOutcomes = lateOutcomes.copyRange(store.sealed.lastPosition(), Long.MAX_VALUE);
+        state.getHeldBlocks().forEach(blocks::restoreBlock);
+        lateOutcomes = state.lateOutcomes.copyRange(store.sealed.lastPosition(), Long.MAX_VALUE);
         writeQueue = runtime.createBackgroundQueue("history-write");
         syncQueue = runtime.createBackgroundQueue("history-sync");
     }
@@ -228,7 +220,11 @@ final class HistoryTail {
         blocks.takeWritableBlocks(mark.position(), writableBlocks);
         boolean isComplete = journalBudgetBytes <= 0;
         ByteWriter frame = encodeFrame(isComplete);
-        startWrite(() -> writer.encodeState(isComplete, frame), () -> commitFrame(frame, isComplete, callbacks));
+        Runnable completeFrame = () -> {
+            writer.encodeState(isComplete, frame);
+            frame.writeString(store.directory.owner.root());
+        };
+        startWrite(completeFrame, () -> commitFrame(frame, isComplete, callbacks));
     }
 
     /** The frame names blocks in the segments, so those become durable first. */
@@ -278,17 +274,5 @@ final class HistoryTail {
         journaledPosition = mark.position();
         unjournaledOutcomes = new LateOutcomes();
         return frame;
-    }
-
-    private void restoreFrame(ByteReader frame, Map<Long, byte[]> blocksByFirstPosition) {
-        mark = LogCursor.decode(frame);
-        store.restorePrefixes(frame);
-        store.activeMarks.addEncoded(frame);
-        lateOutcomes.addEncoded(frame);
-        for (int remaining = frame.readCount(); remaining > 0; remaining--) {
-            byte[] block = frame.readSizedBytes();
-            blocksByFirstPosition.put(RecordBlock.decodeFirstPosition(block), block);
-        }
-        writer.restoreState(frame);
     }
 }

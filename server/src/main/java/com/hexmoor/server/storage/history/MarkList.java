@@ -21,6 +21,11 @@ final class MarkList {
         marksByPosition.put(mark.position(), mark);
     }
 
+    /** No other thread may be using other. */
+    synchronized void addAll(MarkList other) {
+        marksByPosition.putAll(other.marksByPosition);
+    }
+
     synchronized @Nullable LogCursor findAtOrAfter(long position) {
         var entry = marksByPosition.ceilingEntry(position);
         return entry == null ? null : entry.getValue();

@@ -3,8 +3,10 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.ChecksummedBlock;
+import java.io.UncheckedIOException;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file with the range of each full segment at a fixed offset, so that a search by position opens no segment. It is a
@@ -28,6 +30,8 @@ final class SegmentCatalog {
             var entry = new ByteWriter();
             range.encode(entry);
             HistoryFormat.writeBlock(catalog.file, range.number() * ENTRY_BYTES, entry);
+        } catch (UncheckedIOException unwritable) {
+            // A write into part of an unreadable page fails. The entry is then read from its footer.
         }
     }
 
@@ -54,13 +58,45 @@ final class SegmentCatalog {
         }
     }
 
+    /** Throws {@link CorruptDataException} if a valid entry contradicts the range in the footer of path. */
+    void verifyRange(SegmentRange range, String path) {
+        try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
+            SegmentRange expected = findEntry(catalog, range.number());
+            if (expected != null && !expected.equals(range)) {
+                throw new CorruptDataException("file " + path + " has range=" + range + ", expected=" + expected);
+            }
+        }
+    }
+
+    /** Returns the last valid entry, or null. */
+    @Nullable
+    SegmentRange findLastRange() {
+        try (SharedFile catalog = directory.openIfPresent(FILE_NAME)) {
+            if (catalog == null) {
+                return null;
+            }
+            SegmentRange range = null;
+            for (long number = catalog.file.getSize() / ENTRY_BYTES - 1; number >= 0 && range == null; number--) {
+                range = findEntry(catalog, number);
+            }
+            return range;
+        }
+    }
+
     private SegmentRange readRange(SharedFile catalog, long number) {
+        SegmentRange range = findEntry(catalog, number);
+        if (range == null) {
+            range = readFooterRange.apply(number);
+            addRange(range);
+        }
+        return range;
+    }
+
+    private static @Nullable SegmentRange findEntry(SharedFile catalog, long number) {
         try {
             return SegmentRange.decode(HistoryFormat.readBlock(catalog.file, catalog.path, number * ENTRY_BYTES));
         } catch (CorruptDataException invalidEntry) {
-            SegmentRange range = readFooterRange.apply(number);
-            addRange(range);
-            return range;
+            return null;
         }
     }
 }

@@ -33,6 +33,13 @@ record SegmentFooter(SegmentRange range, long indexOffset, boolean isDecided) {
         return footer;
     }
 
+    /** Refuses the version of a sealed segment that preceded its rewrite. */
+    void requireDecided(String path) {
+        if (!isDecided) {
+            throw new CorruptDataException("file " + path + " is a sealed segment that lacks outcomes");
+        }
+    }
+
     void encode(ByteWriter out) {
         range.encode(out.writeByte(HistoryFormat.VERSION));
         out.writeLong(indexOffset).writeBoolean(isDecided);

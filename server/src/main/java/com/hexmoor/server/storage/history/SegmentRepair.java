@@ -74,7 +74,7 @@ final class SegmentRepair {
                 FileKind.SEALED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
                 store.archive == null ? null : store.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX),
-                copy -> installCopy(store, copy, readExpectedRange(number)::equals));
+                copy -> installCopy(store, copy, range -> acceptRange(number, range)));
         fetcher.startFetch(request, (result, _) -> {
             if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
                 repairedCount++;
@@ -84,6 +84,18 @@ final class SegmentRepair {
                 nextAttemptNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
             }
         });
+    }
+
+    /** If the local file and the copy both contradict the catalog, the catalog is another history's, and is emptied. */
+    private boolean acceptRange(long number, SegmentRange copied) {
+        if (copied.equals(readExpectedRange(number))) {
+            return true;
+        }
+        if (copied.number() != number || !store.hasLocalFooter(copied)) {
+            return false;
+        }
+        store.catalog.truncate(0);
+        return true;
     }
 
     private SegmentRange readExpectedRange(long number) {

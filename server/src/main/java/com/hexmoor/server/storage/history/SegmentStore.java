@@ -1,6 +1,5 @@
 package com.hexmoor.server.storage.history;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -9,8 +8,10 @@ import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * another copy can replace it; any other gives {@link CorruptDataException}.
  */
 final class SegmentStore {
-    static final String BASE_FILE_NAME = "base";
     private static final int MAX_ARCHIVE_PAGE_BYTES = 32 << 10;
 
     /** The archive cache holds this many times pageBytes. */
@@ -81,28 +81,29 @@ final class SegmentStore {
         deleted.encode(out);
     }
 
-    void restorePrefixes(ByteReader in) {
-        sealed = SegmentPrefix.decode(in);
-        archived = SegmentPrefix.decode(in);
-        deleted = SegmentPrefix.decode(in);
+    /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
+    void restoreState(JournalState state) {
+        SnapshotBase base = SnapshotBase.readFiles(directory::openIfPresent);
+        sealed = state.sealed.selectLonger(base.omitted());
+        archived = state.archived.selectLonger(base.omitted());
+        deleted = state.deleted.selectLonger(base.omitted());
+        activeMarks.addAll(state.activeMarks);
+        backfillRange = base.backfillRange();
+        if (backfillRange.equals(BackfillRange.EMPTY)) {
+            removeFiles(deleted.segmentCount() - 1);
+        }
     }
 
-    /** Completes the restored prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
-    void recoverDeletions() {
-        try (SharedFile base = directory.openIfPresent(BASE_FILE_NAME)) {
-            if (base != null) {
-                SegmentPrefix omitted = SegmentPrefix.decode(HistoryFormat.readBlock(base.file, base.path, 0));
-                sealed = sealed.selectLonger(omitted);
-                archived = archived.selectLonger(omitted);
-                deleted = deleted.selectLonger(omitted);
-            }
-        }
-        try (SharedFile backfill = directory.openIfPresent(Backfill.FILE_NAME)) {
-            if (backfill == null) {
-                removeFiles(deleted.segmentCount() - 1);
-            } else {
-                backfillRange = BackfillRange.decode(HistoryFormat.readBlock(backfill.file, backfill.path, 0));
-            }
+    /**
+     * Cuts the catalog to the segmentCount full segments, which end at lastPosition. It empties a catalog that may be
+     * another history's: one whose last entry neither the journal nor a local footer confirms.
+     */
+    void recoverCatalog(long segmentCount, long lastPosition) {
+        catalog.truncate(segmentCount);
+        SegmentRange last = catalog.findLastRange();
+        if (last != null
+                && !(last.number() == segmentCount - 1 ? last.lastPosition() == lastPosition : hasLocalFooter(last))) {
+            catalog.truncate(0);
         }
     }
 
@@ -149,8 +150,17 @@ final class SegmentStore {
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
     <T> T readSegment(long number, Function<Segment, T> reader) {
-        try (Segment segment = acquireSegment(number)) {
-            return reader.apply(segment);
+        return classifyFailures(number, () -> {
+            try (Segment segment = acquireSegment(number)) {
+                return reader.apply(segment);
+            }
+        });
+    }
+
+    /** Runs access to a segment, and schedules its repair if it is sealed and damaged. */
+    private <T> T classifyFailures(long number, Supplier<T> access) {
+        try {
+            return access.get();
         } catch (ArchiveException failure) {
             if (failure.getKind() == ArchiveException.Kind.MISSING) {
                 evictSegment(number);
@@ -209,19 +219,20 @@ final class SegmentStore {
         return new SharedFile(archiveCache.open(key), key);
     }
 
-    /** Adds the files from the segment after omitted on, and one that tells their receiver what was omitted. */
-    synchronized void openSnapshotFiles(SegmentPrefix omitted, List<SnapshotFile> files) {
+    /**
+     * Adds the files from the segment after omitted on, and one that tells their receiver what was omitted. The journal
+     * knows at least durableCount segments as full.
+     */
+    synchronized void openSnapshotFiles(SegmentPrefix omitted, long durableCount, List<SnapshotFile> files) {
         DiskFile base = directory.createUnnamed().file;
         var encoded = new ByteWriter();
         omitted.encode(encoded);
-        files.add(new SnapshotFile(BASE_FILE_NAME, base, HistoryFormat.writeBlock(base, 0, encoded), false));
-        addSnapshotFile(SegmentCatalog.FILE_NAME, false, files);
+        files.add(
+                new SnapshotFile(SnapshotBase.BASE_FILE_NAME, base, HistoryFormat.writeBlock(base, 0, encoded), false));
+        files.add(openOptionalFile(SegmentCatalog.FILE_NAME));
         for (long number = omitted.segmentCount(); number < fullCount; number++) {
-            addSnapshotFile(
-                    HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
-                    number < sealed.segmentCount(),
-                    files);
-            addSnapshotFile(HistoryFormat.getFileName(number, HistoryFormat.MARKS_SUFFIX), false, files);
+            files.add(openFullSegment(number, number < durableCount));
+            files.add(openOptionalFile(HistoryFormat.getFileName(number, HistoryFormat.MARKS_SUFFIX)));
         }
         String name = HistoryFormat.getFileName(fullCount, HistoryFormat.SEGMENT_SUFFIX);
         if (active != null && active.index().getBlockCount() > 0) {
@@ -259,9 +270,64 @@ final class SegmentStore {
         }
     }
 
-    private void addSnapshotFile(String name, boolean isCanonical, List<SnapshotFile> files) {
-        // A missing segment becomes an empty file, which fails the receiver's verification.
-        files.add(SnapshotFile.open(directory.disk, directory.getPath(name), isCanonical));
+    private SnapshotFile openOptionalFile(String name) {
+        Supplier<@Nullable DiskFile> opener = () -> {
+            try {
+                SharedFile shared = directory.openIfPresent(name);
+                return shared == null ? null : shared.file;
+            } catch (CancellationException closed) {
+                return null;
+            }
+        };
+        return SnapshotFile.openOnDemand(name, false, opener, _ -> true);
+    }
+
+    private SnapshotFile openFullSegment(long number, boolean isDurable) {
+        String name = HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX);
+        if (!isDurable) {
+            // The journal may have the index of this version of the file, which a rewrite would replace.
+            DiskFile file = openFile(number, HistoryFormat.SEGMENT_SUFFIX).file;
+            return new SnapshotFile(name, file, file.getSize(), false);
+        }
+        return SnapshotFile.openOnDemand(
+                name,
+                number < sealed.segmentCount(),
+                () -> openForSnapshot(number),
+                file -> SegmentFooter.read(file, name).isDecided());
+    }
+
+    /** A segment that was deleted since the snapshot is read from the archive. Any failure is the snapshot's damage. */
+    private DiskFile openForSnapshot(long number) {
+        try {
+            return classifyFailures(number, () -> openVerifiedFile(number).file);
+        } catch (HistoryUnavailableException | CancellationException cause) {
+            throw new CorruptDataException("a snapshot cannot read segment=" + number + ": " + cause.getMessage());
+        }
+    }
+
+    /** Opens a full segment, unless the file is another history's, or an earlier version of a sealed one. */
+    private SharedFile openVerifiedFile(long number) {
+        // Read first, because the file is rewritten before it counts as sealed.
+        boolean isSealed = number < sealed.segmentCount();
+        try (SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX)) {
+            SegmentFooter footer = SegmentFooter.read(shared.file, shared.path, number);
+            if (isSealed) {
+                footer.requireDecided(shared.path);
+            }
+            catalog.verifyRange(footer.range(), shared.path);
+            return shared.retain();
+        }
+    }
+
+    /** Returns whether the local file of that segment states range. */
+    boolean hasLocalFooter(SegmentRange range) {
+        String name = HistoryFormat.getFileName(range.number(), HistoryFormat.SEGMENT_SUFFIX);
+        try (SharedFile shared = directory.openIfPresent(name)) {
+            return shared != null
+                    && SegmentFooter.read(shared.file, shared.path).range().equals(range);
+        } catch (CorruptDataException damaged) {
+            return false;
+        }
     }
 
     private Segment acquireSegment(long number) {
@@ -273,7 +339,7 @@ final class SegmentStore {
             }
             evictionCountBeforeOpen = evictionCount;
         }
-        SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX);
+        SharedFile shared = openVerifiedFile(number);
         Segment opened = Segment.open(shared.file, shared.path, number);
         synchronized (this) {
             if (!isClosed && evictionCount == evictionCountBeforeOpen && !cache.containsKey(number)) {

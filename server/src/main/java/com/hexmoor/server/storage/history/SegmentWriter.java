@@ -1,6 +1,5 @@
 package com.hexmoor.server.storage.history;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.Objects;
@@ -72,21 +71,16 @@ final class SegmentWriter {
         journaledBlockCount = index.getBlockCount();
     }
 
-    void restoreState(ByteReader in) {
-        long restoredNumber = in.readVarint();
-        index = restoredNumber == number ? index : new SegmentIndex();
-        number = restoredNumber;
-        afterPosition = in.readVarint();
-        payloadBytes = in.readVarint();
-        isDecided = in.readBoolean();
-        index.addEncoded(in);
-    }
-
-    /** Cuts the files to the restored state. Of the segments, it reads only the last block of the active one. */
-    void recoverFiles() {
+    /** Restores state, and cuts the files to it. Of the segments, it reads only the last block of the active one. */
+    void recoverFiles(JournalState state) {
+        number = state.activeNumber;
+        afterPosition = state.activeAfterPosition;
+        payloadBytes = state.activePayloadBytes;
+        isDecided = state.isActiveDecided;
+        index = state.activeIndex;
         store.activeMarks.removeThrough(afterPosition);
         store.setActive(number, null);
-        store.catalog.truncate(number);
+        store.recoverCatalog(number, afterPosition);
         HistoryDirectory directory = store.directory;
         if (index.getBlockCount() > 0) {
             SharedFile shared = directory.openOrCreate(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));

@@ -217,7 +217,10 @@ class HistoryArchiveTest {
         fill(replicas);
         var disk = new SimulatedDisk(new Random(0));
         for (SnapshotFile source : replicas.histories[0].openSnapshotFiles()) {
-            var bytes = new byte[(int) source.byteCount()];
+            long byteCount = source.byteCount() == SnapshotFile.WHOLE_FILE
+                    ? source.file().getSize()
+                    : source.byteCount();
+            var bytes = new byte[(int) byteCount];
             source.file().read(0, bytes, 0, bytes.length);
             try (DiskFile copy = disk.open("history/" + source.name())) {
                 copy.write(0, bytes, 0, bytes.length);

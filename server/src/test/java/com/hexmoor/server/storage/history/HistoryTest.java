@@ -152,6 +152,31 @@ class HistoryTest {
     }
 
     @Test
+    void readerThatFailsOnIntactFilesFailsOnlyItself() {
+        var model = new HistoryModel(3);
+        model.appendSlice(500);
+        model.sync();
+        String failure = model.await(onResult -> model.history.scan(
+                model.harness.getRuntime().createBackgroundQueue("query"),
+                scanner -> scanner.readRecord(model.position + 1),
+                _ -> onResult.accept("a record"),
+                cause -> onResult.accept(cause.getMessage())));
+        assertThat(failure).contains("has no record");
+        checkAllReaders(model);
+    }
+
+    @Test
+    void noReaderGetsAnUndecidedRecordAtADecidedPosition() {
+        var model = new HistoryModel(3);
+        model.appendSlice(50);
+        model.harness.setWork(nowNanos -> model.history.doWork(nowNanos, model.position));
+        model.sync();
+        assertThatThrownBy(() -> checkFetch(model, 0))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("lacks the outcome");
+    }
+
+    @Test
     void checkpointPastTheFilesIsCorruption() {
         var model = new HistoryModel(3);
         model.appendSlice(10);

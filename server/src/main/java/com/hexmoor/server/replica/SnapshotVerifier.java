@@ -1,0 +1,67 @@
+package com.hexmoor.server.replica;
+
+import com.hexmoor.server.replica.recovery.ReplicaPart;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.CheckpointReader;
+import com.hexmoor.server.storage.FileOwner;
+import com.hexmoor.server.storage.history.HistoryVerifier;
+import com.hexmoor.server.storage.ids.IdIndex;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a replica could start from a snapshot that is not on its disk. */
+public final class SnapshotVerifier {
+    private SnapshotVerifier() {}
+
+    /**
+     * Reads the checkpoint as a start does, and checks that the other files are those that it needs. It blocks, closes
+     * what openFile returns, and throws {@link CorruptDataException}. location is used only in messages.
+     */
+    public static void verifySnapshot(
+            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        Map<String, FileEntry> checkpoints = selectFiles(manifest, ReplicaPart.CHECKPOINTS);
+        var metadata = Checkpointer.Metadata.decode(new CheckpointReader(owner, (_, _, _, _) -> {})
+                .readChain(
+                        location,
+                        List.copyOf(checkpoints.keySet()),
+                        name -> openFile.apply(Objects.requireNonNull(checkpoints.get(name)))));
+        if (metadata.historyPosition() != manifest.checkpointPosition()
+                || metadata.decidedPosition() != manifest.decidedPosition()) {
+            throw new CorruptDataException(
+                    "the checkpoint of snapshot=%s has position=%d and decidedPosition=%d, expected %d and %d"
+                            .formatted(
+                                    location,
+                                    metadata.historyPosition(),
+                                    metadata.decidedPosition(),
+                                    manifest.checkpointPosition(),
+                                    manifest.decidedPosition()));
+        }
+        IdIndex.verifySnapshot(metadata.idManifest(), createOpener(manifest, ReplicaPart.IDS, openFile));
+        var history = new HistoryVerifier(
+                location, owner, createOpener(manifest, ReplicaPart.HISTORY, openFile), metadata.historyPosition());
+        history.verifySealedSegments();
+        history.verifyUnsealedRecords(metadata.decodeUndecidedPositions()::contains);
+    }
+
+    private static Function<String, @Nullable DiskFile> createOpener(
+            SnapshotManifest manifest, ReplicaPart part, Function<FileEntry, DiskFile> openFile) {
+        Map<String, FileEntry> entries = selectFiles(manifest, part);
+        return name -> entries.containsKey(name) ? openFile.apply(entries.get(name)) : null;
+    }
+
+    /** Returns the files of part, sorted by name. */
+    private static Map<String, FileEntry> selectFiles(SnapshotManifest manifest, ReplicaPart part) {
+        var entries = new TreeMap<String, FileEntry>();
+        manifest.files().stream()
+                .filter(entry -> entry.part() == part)
+                .forEach(entry -> entries.put(entry.name(), entry));
+        return entries;
+    }
+}

@@ -1,0 +1,68 @@
+package com.hexmoor.server.storage;
+
+import com.hexmoor.server.runtime.DiskFile;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A read-only file that has a descriptor only during a call, unless its content may still be replaced. Thread-safe. */
+final class OnDemandFile implements DiskFile {
+    private final Supplier<@Nullable DiskFile> opener;
+    private final Predicate<DiskFile> isFinal;
+    private @Nullable DiskFile retained;
+
+    OnDemandFile(Supplier<@Nullable DiskFile> opener, Predicate<DiskFile> isFinal) {
+        this.opener = opener;
+        this.isFinal = isFinal;
+    }
+
+    @Override
+    public long getSize() {
+        return useFile(DiskFile::getSize);
+    }
+
+    @Override
+    public int read(long fileOffset, byte[] target, int offset, int length) {
+        return (int) useFile(file -> file.read(fileOffset, target, offset, length));
+    }
+
+    @Override
+    public void write(long fileOffset, byte[] source, int offset, int length) {
+        throw new UnsupportedOperationException("a snapshot's file is read-only");
+    }
+
+    @Override
+    public void truncate(long size) {
+        throw new UnsupportedOperationException("a snapshot's file is read-only");
+    }
+
+    @Override
+    public void sync() {}
+
+    @Override
+    public synchronized void close() {
+        if (retained != null) {
+            retained.close();
+            retained = null;
+        }
+    }
+
+    /** Returns 0 if the file is absent. */
+    private synchronized long useFile(ToLongFunction<DiskFile> action) {
+        DiskFile file = retained != null ? retained : opener.get();
+        if (file == null) {
+            return 0;
+        }
+        try {
+            if (retained == null && !isFinal.test(file)) {
+                retained = file;
+            }
+            return action.applyAsLong(file);
+        } finally {
+            if (retained == null) {
+                file.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.FileOwner;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.Collection;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the last valid sync in a journal. {@link HistoryTail} gives the format of the frames. */
+final class JournalState {
+    final MarkList activeMarks = new MarkList();
+    final LateOutcomes lateOutcomes = new LateOutcomes();
+
+    /** The end of the last valid frame; 0 without a journal. */
+    long endOffset;
+
+    long segmentBytes;
+    LogCursor mark = LogCursor.START;
+    SegmentPrefix sealed = SegmentPrefix.EMPTY;
+    SegmentPrefix archived = SegmentPrefix.EMPTY;
+    SegmentPrefix deleted = SegmentPrefix.EMPTY;
+    long activeNumber;
+    long activeAfterPosition;
+    long activePayloadBytes;
+    boolean isActiveDecided = true;
+    SegmentIndex activeIndex = new SegmentIndex();
+
+    private final TreeMap<Long, byte[]> blocksByFirstPosition = new TreeMap<>();
+
+    /**
+     * Reads the leading valid frames of file, which is null if there is no journal. It changes nothing.
+     *
+     * @throws CorruptDataException if they belong to another owner, or end before checkpointPosition
+     */
+    JournalState(@Nullable DiskFile file, String path, FileOwner owner, long checkpointPosition) {
+        // The first frame was synced before the file got its name, so only a later one can be torn.
+        ByteReader frame = file == null ? null : HistoryFormat.readBlock(file, path, 0);
+        if (frame != null) {
+            HistoryFormat.readVersion(frame, path);
+            segmentBytes = frame.readVarint();
+        }
+        while (file != null && frame != null) {
+            restoreFrame(frame);
+            // The frames of earlier releases name no owner.
+            if (frame.hasRemaining() && !frame.readString().equals(owner.root())) {
+                throw new CorruptDataException("history file=" + path + " belongs to another ledger");
+            }
+            endOffset += frame.getArray().length;
+            frame = readLaterFrame(file, path);
+        }
+        if (mark.position() < checkpointPosition) {
+            throw new CorruptDataException("history file=%s ends at position=%d, before checkpointPosition=%d"
+                    .formatted(path, mark.position(), checkpointPosition));
+        }
+    }
+
+    /** Returns the encoded blocks that are in no segment yet, in order. */
+    Collection<byte[]> getHeldBlocks() {
+        int blockCount = activeIndex.getBlockCount();
+        long writtenPosition = blockCount == 0 ? activeAfterPosition : activeIndex.getLastPosition(blockCount - 1);
+        return blocksByFirstPosition.tailMap(writtenPosition, false).values();
+    }
+
+    private @Nullable ByteReader readLaterFrame(DiskFile file, String path) {
+        try {
+            return endOffset < file.getSize() ? HistoryFormat.readBlock(file, path, endOffset) : null;
+        } catch (CorruptDataException tornFrame) {
+            return null;
+        }
+    }
+
+    private void restoreFrame(ByteReader frame) {
+        mark = LogCursor.decode(frame);
+        sealed = SegmentPrefix.decode(frame);
+        archived = SegmentPrefix.decode(frame);
+        deleted = SegmentPrefix.decode(frame);
+        activeMarks.addEncoded(frame);
+        lateOutcomes.addEncoded(frame);
+        for (int remaining = frame.readCount(); remaining > 0; remaining--) {
+            byte[] block = frame.readSizedBytes();
+            blocksByFirstPosition.put(RecordBlock.decodeFirstPosition(block), block);
+        }
+        long number = frame.readVarint();
+        activeIndex = number == activeNumber ? activeIndex : new SegmentIndex();
+        activeNumber = number;
+        activeAfterPosition = frame.readVarint();
+        activePayloadBytes = frame.readVarint();
+        isActiveDecided = frame.readBoolean();
+        activeIndex.addEncoded(frame);
+    }
+}

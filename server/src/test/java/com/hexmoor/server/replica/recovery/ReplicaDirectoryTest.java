@@ -1,0 +1,45 @@
+package com.hexmoor.server.replica.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.wire.LogCursor;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class ReplicaDirectoryTest {
+    private final ComponentHarness harness = new ComponentHarness(1, Map.of());
+    private final ReplicaDirectory directory = new ReplicaDirectory(harness.getDisk(), "USD");
+
+    /** The log may have dropped whatever any generation has reported durable. */
+    @Test
+    void repeatedRebuildsKeepTheLongestHistory() {
+        for (long endPosition : new long[] {100, 900, 50, 60}) {
+            writeHistory(endPosition);
+            directory.startGeneration();
+        }
+        assertThat(harness.getDisk().listDirectories("ledgers/USD")).containsExactly("history-1", "history-2");
+    }
+
+    @Test
+    void rebuildDuringACleanupKeepsTheGenerationThatItReplaces() {
+        writeHistory(100);
+        directory.startGeneration();
+        writeHistory(100);
+        Runnable cleanup = directory.takeDeletionTask();
+        directory.startGeneration();
+        cleanup.run();
+        assertThat(harness.getDisk().listDirectories("ledgers/USD")).containsExactly("history-2");
+    }
+
+    private void writeHistory(long endPosition) {
+        var history = new History(harness.getRuntime(), directory.getDirectory(ReplicaPart.HISTORY), 0);
+        history.appendMark(new LogCursor(endPosition, 0));
+        var isDurable = new AtomicBoolean();
+        history.sync(() -> isDurable.set(true));
+        harness.runUntil(isDurable::get);
+        history.close();
+    }
+}
