@@ -6,6 +6,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.process.archive.Archives;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class InitCommand implements Callable<Integer> {
         List<String> ledgers = options.findLedgers().orElse(LedgerLists.createDefaults(DEFAULT_LEDGER_COUNT));
         List<HostsFile.Entry> entries = HostsFile.read(hostsFile);
         List<NodeConfig> nodes = HostPlanner.planNodes(entries, ledgers, basePort);
-        ClusterInitializer.initialize(
+        ClusterConfig cluster = ClusterInitializer.initialize(
                 new ClusterFiles(directory.getPath()),
                 (clusterId, tokenHash) ->
                         new ClusterConfig(clusterId, ledgers, nodes, tokenHash, options.createSettings()));
@@ -57,6 +58,13 @@ public final class InitCommand implements Callable<Integer> {
                 .getErr()
                 .println("wrote " + directory.getPath()
                         + "; give each host cluster.toml, ca.pem and its own keys/ID.pem");
+        Path missingDirectory = Archives.prepareStore(cluster, directory.getPath());
+        if (missingDirectory != null) {
+            command.commandLine()
+                    .getErr()
+                    .println("before the first start, create the directory " + missingDirectory
+                            + " on the archive's volume, writable by the nodes");
+        }
         return 0;
     }
 }

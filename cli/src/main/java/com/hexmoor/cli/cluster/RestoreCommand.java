@@ -89,10 +89,19 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Finish the deferred or interrupted copy of the old history, in place of --from.")
     boolean resumesCopy;
 
+    @Option(
+            names = "--accept-data-loss",
+            description = "Restore an older position if missing or damaged objects hide the latest one.")
+    boolean acceptsDataLoss;
+
     @Override
     public Integer call() throws IOException {
-        boolean describesCluster =
-                !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy;
+        boolean describesCluster = !sourceUrl.isEmpty()
+                || sourceId != null
+                || hostsFile != null
+                || !overrides.isEmpty()
+                || defersCopy
+                || acceptsDataLoss;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(), "give either --from ARCHIVE_URL, or --resume with no option but -d");
@@ -104,7 +113,8 @@ public final class RestoreCommand implements Callable<Integer> {
         Archive target = openTarget(ClusterToml.read(files.getClusterFile()), files);
         RestoreSource source = RestoreSource.read(target);
         if (source == null) {
-            throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore");
+            throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore: "
+                    + RestoreSource.KEY + " is missing or damaged");
         }
         String resumeCommand = "hexmoor restore --resume -d " + directory.getPath();
         if (defersCopy) {
@@ -129,7 +139,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 }))
                 .forEach(_ -> {});
         // A deleted or unmounted archive would seem to have nothing left to copy.
-        if (old.getSize(ArchivedState.KEY) == Archive.ABSENT) {
+        if (!ArchivedState.isPresent(old)) {
             throw new IllegalArgumentException(
                     "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
         }
@@ -164,7 +174,13 @@ public final class RestoreCommand implements Callable<Integer> {
     /** Takes a time that does not depend on the length of the history. */
     private void createCluster() throws IOException {
         UUID oldId = findSourceId();
-        var backup = new ClusterBackup(Archives.openCluster(sourceUrl, oldId), RestoreCommand::mapConcurrently);
+        Archive source = Archives.openCluster(sourceUrl, oldId);
+        if (source.getStoreState() == Archive.StoreState.PROVISIONAL) {
+            printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
+                    + " a volume that is not mounted may hold a later position");
+        }
+        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently);
+        reportLoss(backup);
         ClusterConfig old = ClusterToml.parse(backup.getConfiguration(), ArchivedState.KEY);
         List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());
         long position = backup.getPosition();
@@ -184,6 +200,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     tokenHash,
                     createSettings(old.settings(), position, isLocal, files));
             ClusterValidator.validate(cluster);
+            Archives.prepareStore(cluster, files.directory());
             Archive target = openTarget(cluster, files);
             printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive");
             long timeMillis = backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId);
@@ -198,13 +215,26 @@ public final class RestoreCommand implements Callable<Integer> {
                         : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
     }
 
+    private void reportLoss(ClusterBackup backup) {
+        if (!backup.listDamage().isEmpty() && !acceptsDataLoss) {
+            throw new IllegalArgumentException(String.join("; ", backup.listDamage())
+                    + "; recover the objects and try again, or give --accept-data-loss to restore position "
+                    + backup.getPosition());
+        }
+        backup.listDamage().forEach(this::printProgress);
+        String shortfall = backup.describeShortfall();
+        if (shortfall != null) {
+            printProgress(shortfall);
+        }
+    }
+
     private UUID findSourceId() {
         Archive root = Archives.openRoot(sourceUrl);
         List<UUID> ids = root.list("", "", Integer.MAX_VALUE).stream()
                 .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/"))
                 .map(name -> UUID.fromString(name.substring(0, name.length() - 1)))
                 .filter(id -> (sourceId == null || id.equals(sourceId))
-                        && Archives.openCluster(sourceUrl, id).getSize(ArchivedState.KEY) != Archive.ABSENT)
+                        && ArchivedState.isPresent(Archives.openCluster(sourceUrl, id)))
                 .toList();
         if (ids.isEmpty()) {
             throw new IllegalArgumentException("the archive " + sourceUrl + " holds no cluster"

@@ -7,6 +7,7 @@ import com.hexmoor.server.config.ClusterValidator;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ public final class ClusterInitializer {
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
         createKeys(files, cluster);
+        Archives.prepareStore(cluster, files.directory());
         // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
         Path authorityFile = files.getAuthorityCertificateFile();
         boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);

@@ -1,6 +1,7 @@
 package com.hexmoor.server.runtime;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The object store that all nodes of a cluster share. Keys are relative and use "/". An object appears whole or not at
@@ -17,6 +18,18 @@ public interface Archive {
     long ABSENT = -1;
 
     int MAX_PIECE_BYTES = 128 << 10;
+
+    /** The file that marks a {@link StoreState#PROVISIONAL} directory. */
+    String PROVISIONAL_MARKER = ".provisional";
+
+    /** A bucket that answers is always permanent. A directory can be the mount point of a volume that is not mounted. */
+    enum StoreState {
+        PERMANENT,
+        /** The cluster has created its directory again. A mount may hide it, so it must hold no only copy. */
+        PROVISIONAL,
+        /** The cluster's directory does not exist, and every call for an object fails. */
+        MISSING
+    }
 
     @FunctionalInterface
     interface PieceConsumer {
@@ -58,4 +71,26 @@ public interface Archive {
 
     /** Deletes key if it exists. */
     void delete(String key);
+
+    default StoreState getStoreState() {
+        return StoreState.PERMANENT;
+    }
+
+    /** Makes a {@link StoreState#MISSING} store provisional. */
+    default void createProvisionalStore() {}
+
+    /** Returns the result of verifyCopy, and throws instead unless the store is permanent before and after it. */
+    default boolean verifyPermanentCopy(BooleanSupplier verifyCopy) {
+        if (getStoreState() == StoreState.PERMANENT) {
+            boolean isIntact = verifyCopy.getAsBoolean();
+            if (getStoreState() == StoreState.PERMANENT) {
+                return isIntact;
+            }
+        }
+        throw new ArchiveException(
+                ArchiveException.Kind.UNAVAILABLE,
+                PROVISIONAL_MARKER,
+                new IllegalStateException(
+                        "no local file is deleted while the archive's directory is missing or provisional"));
+    }
 }

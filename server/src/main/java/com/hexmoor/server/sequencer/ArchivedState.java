@@ -5,7 +5,10 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +19,66 @@ import org.jspecify.annotations.Nullable;
  * @param configuration the text of cluster.toml
  */
 public record ArchivedState(long logId, long position, Layout layout, String configuration, TokenTable tokens) {
+    /** A second copy of the last state that a leader wrote. An archive of format version 2 has no {@link StateVersion}. */
     public static final String KEY = "cluster/state";
 
-    /** Blocks, and throws ArchiveException or CorruptDataException. */
-    public static ArchivedState read(Archive archive) {
-        return decode(StateArchiver.readObject(archive, KEY));
+    private static final int MAX_LISTING_COUNT = 20;
+
+    /** Returns whether archive has a state, intact or not. Blocks, and throws ArchiveException. */
+    public static boolean isPresent(Archive archive) {
+        return archive.getSize(KEY) != Archive.ABSENT
+                || !StateVersion.listVersions(archive).isEmpty();
     }
 
-    /** Returns null if the object is missing or damaged. Blocks, and throws ArchiveException. */
-    public static @Nullable ArchivedState readIfIntact(Archive archive) {
-        ByteReader in = ChecksummedObjects.read(archive, KEY);
+    /** Returns the newest intact state. Blocks, and throws ArchiveException or CorruptDataException. */
+    public static ArchivedState read(Archive archive) {
+        return read(archive, _ -> {});
+    }
+
+    /** Like {@link #read(Archive)}. If a newer state is damaged, it passes a description to onDamage. */
+    public static ArchivedState read(Archive archive, Consumer<String> onDamage) {
+        List<StateVersion> versions = StateVersion.listVersions(archive);
+        ArchivedState newest = null;
+        for (int count = 1; !versions.isEmpty() && newest == null && count < MAX_LISTING_COUNT; count++) {
+            newest = readIfIntact(archive, versions.getLast().getKey());
+            // A running cluster deletes the versions that it has superseded.
+            List<StateVersion> previous = versions;
+            versions = newest == null ? StateVersion.listVersions(archive) : versions;
+            if (versions.equals(previous)) {
+                break;
+            }
+        }
+        ArchivedState state = selectLater(newest, readIfIntact(archive, KEY));
+        if (newest == null && !versions.isEmpty()) {
+            StateVersion last = versions.getLast();
+            if (state == null || state.position < last.position()) {
+                onDamage.accept("archive object " + last.getKey() + ", the state at position " + last.position()
+                        + ", is damaged");
+                for (StateVersion version : versions.reversed()) {
+                    state = selectLater(state, readIfIntact(archive, version.getKey()));
+                }
+            }
+        }
+        if (state == null) {
+            throw new CorruptDataException("archive object " + KEY + " is missing or damaged, and has no intact copy");
+        }
+        return state;
+    }
+
+    /** Returns null if key is missing, and throws CorruptDataException if it is damaged. */
+    static @Nullable ArchivedState readIfPresent(Archive archive, String key) {
+        ByteReader in = ChecksummedObjects.readIfPresent(archive, key);
         return in == null ? null : decode(in);
+    }
+
+    private static @Nullable ArchivedState readIfIntact(Archive archive, String key) {
+        ByteReader in = ChecksummedObjects.read(archive, key);
+        return in == null ? null : decode(in);
+    }
+
+    private static @Nullable ArchivedState selectLater(
+            @Nullable ArchivedState preferred, @Nullable ArchivedState other) {
+        return preferred == null || (other != null && other.position > preferred.position) ? other : preferred;
     }
 
     private static ArchivedState decode(ByteReader in) {
@@ -34,9 +86,9 @@ public record ArchivedState(long logId, long position, Layout layout, String con
                 in.readLong(), in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
     }
 
-    void write(Archive archive) {
+    void write(Archive archive, String key) {
         ByteWriter out = layout.encode(new ByteWriter().writeLong(logId).writeVarint(position))
                 .writeString(configuration);
-        ChecksummedObjects.write(archive, KEY, tokens.encode(out));
+        ChecksummedObjects.write(archive, key, tokens.encode(out));
     }
 }

@@ -40,12 +40,14 @@ public final class SequencerNode implements Node {
     private final SliceService slices;
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
+    private final RollbackCheck rollbackCheck;
     private final StateArchiver archiver;
     private final long maxUnwrittenBytes;
     /** The send time of each unanswered FETCH_LOG_END. */
     private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
 
     private @Nullable Proposer proposer;
+    private long appliedIndex;
     private long nextTransferNanos;
     private boolean isStopping;
     private long stopDeadlineNanos;
@@ -64,7 +66,8 @@ public final class SequencerNode implements Node {
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
-        archiver = new StateArchiver(runtime);
+        rollbackCheck = new RollbackCheck(runtime, log);
+        archiver = new StateArchiver(runtime, rollbackCheck);
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
     }
 
@@ -91,6 +94,7 @@ public final class SequencerNode implements Node {
                             link, message.readVarintAsInt(), LogCursor.decode(message), message.readVarintAsInt());
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
+                case MessageType.LOG_END -> rollbackCheck.onLogEnd(message);
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
                 case MessageType.PING -> roundTrips.onPing(link, message);
                 case MessageType.PONG -> roundTrips.onPong(link, message);
@@ -123,7 +127,15 @@ public final class SequencerNode implements Node {
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
             retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
-            archiver.uploadState(committedState, nowNanos);
+            archiver.uploadState(committedState, appliedIndex, nowNanos);
+            if (isLogVerified()) {
+                rollbackCheck.markPassed();
+            }
+        } else if (proposer == null && raft.isTrusted()) {
+            archiver.uploadIfStale(committedState, appliedIndex, nowNanos);
+        }
+        if (raft.isTrusted()) {
+            rollbackCheck.queryPeers(nowNanos);
         }
         retention.checkSegments(nowNanos);
         deadlineNanos =
@@ -167,7 +179,7 @@ public final class SequencerNode implements Node {
                 committedState.getPosition(),
                 List.of(),
                 problems,
-                raft.isLeader() ? archiver.listWarnings() : List.of(),
+                archiver.listWarnings(raft.isLeader()),
                 null);
     }
 
@@ -185,11 +197,11 @@ public final class SequencerNode implements Node {
 
     private void answerLogEndRequests() {
         if (!logEndRequests.isEmpty() && raft.isTrusted()) {
-            logEndRequests.forEach((link, sendNanos) -> link.send(new ByteWriter()
+            logEndRequests.forEach((link, sendNanos) -> link.send(rollbackCheck.encodeResult(new ByteWriter()
                     .writeByte(MessageType.LOG_END)
                     .writeVarint(sendNanos)
                     .writeVarint(log.getLastPosition())
-                    .writeLong(committedState.getLogId())));
+                    .writeLong(committedState.getLogId()))));
             logEndRequests.clear();
         }
     }
@@ -200,7 +212,7 @@ public final class SequencerNode implements Node {
     }
 
     private boolean mayLogBeLost() {
-        return isLogBehindReplica() || (proposer != null && archiver.mayLogBeLost());
+        return isLogBehindReplica() || (proposer != null && rollbackCheck.mayLogBeLost());
     }
 
     /** A replica may be ahead of this node's commit index, because a follower can commit first. */
@@ -211,6 +223,7 @@ public final class SequencerNode implements Node {
     private void applyEntry(LogEntry entry) {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
+        appliedIndex = entry.getIndex();
         Layout layout = committedState.getLayout();
         if (layout != null) {
             runtime.adoptLayout(layout);
@@ -236,7 +249,8 @@ public final class SequencerNode implements Node {
         if (proposer == null && raft.isLeader()) {
             SequencerState state =
                     log.getLastIndex() > 0 ? committedState : Objects.requireNonNull(archiver.loadInitialState());
-            archiver.onElected(log);
+            rollbackCheck.onElected();
+            archiver.onElected();
             proposer = new Proposer(runtime, raft, log, state);
             gateways.setProposer(proposer);
         }

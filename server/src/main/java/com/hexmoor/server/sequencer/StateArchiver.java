@@ -6,7 +6,6 @@ import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.Layout;
-import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -16,6 +15,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the token table and the configuration in the archive, and reads the tokens that a restored cluster starts with. It
  * never replaces the state of another log, or a later state of this one: after a loss of the disks, that is the backup.
+ * The leader uploads, and a follower does while the archive falls behind.
  */
 public final class StateArchiver {
     /** A copy for operators to read. */
@@ -35,27 +36,26 @@ public final class StateArchiver {
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
-    /** The objects are renewed this often, since they can be damaged, or overwritten by a deposed leader. */
-    private static final long VERIFY_INTERVAL_NANOS = 30_000_000_000L;
+    private static final int KEPT_VERSION_COUNT = 2;
 
     private final NodeRuntime runtime;
     private final @Nullable Archive archive;
     private final BackgroundQueue queue;
     private final long restoredPosition;
-    private final long positionIntervalNanos;
+    private final RollbackCheck rollbackCheck;
+
+    /** The objects are renewed this often, since they can be damaged or lost. A new position waits for a third of it. */
+    private final long intervalNanos;
+
     private @Nullable SequencerState restoredState;
     private @Nullable TokenTable uploadedTokens;
     private long uploadedLayoutVersion;
 
-    /** What the archive held at the last read. */
-    private volatile @Nullable ArchivedState archivedState;
+    /** The committed state at a follower's previous poll, which the archive should have by the next one. */
+    private @Nullable StateVersion polledVersion;
 
-    // An archived position above both of these is from no earlier leader of this log, nor from this one.
-    private volatile long positionAtElection;
-    private volatile long lastWrittenPosition;
-
+    private long nextPollNanos;
     private boolean hasStartedFirstRead;
-    private volatile boolean hasReadState;
     private long firstUploadNanos;
     private long uploadedPosition;
     private long nextPositionNanos;
@@ -66,11 +66,13 @@ public final class StateArchiver {
     /** As of the last upload. */
     private volatile @Nullable RestoreSource restoreSource;
 
-    StateArchiver(NodeRuntime runtime) {
+    private volatile boolean isRestoreSourceLost;
+
+    StateArchiver(NodeRuntime runtime, RollbackCheck rollbackCheck) {
+        this.rollbackCheck = rollbackCheck;
         this.runtime = runtime;
         archive = runtime.getArchive();
-        positionIntervalNanos =
-                runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000 / 3;
+        intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
         queue = runtime.createBackgroundQueue("state-archive");
         restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
     }
@@ -110,7 +112,7 @@ public final class StateArchiver {
             hasStartedFirstRead = true;
             Runnable task = () -> {
                 try {
-                    readState(store);
+                    rollbackCheck.readHead(store, ArchiveHead::read);
                 } catch (ArchiveException unavailable) {
                     // Each upload reads it again, and reports the failure.
                 }
@@ -119,102 +121,135 @@ public final class StateArchiver {
         }
     }
 
-    /** Returns whether this leader must admit nothing, because its log may lack operations that were acknowledged. */
-    boolean mayLogBeLost() {
-        return isArchiveAhead() || isAwaitingFirstRead();
-    }
-
-    /** Only the archive tells a new cluster, whose log has just the ledgers' creations, from one that has lost every disk. */
-    private boolean isAwaitingFirstRead() {
-        return archive != null
-                && !hasReadState
-                && positionAtElection
-                        <= Math.max(
-                                restoredPosition, runtime.getCluster().ledgers().size());
-    }
-
-    private @Nullable ArchivedState readState(Archive store) {
-        ArchivedState archived = ArchivedState.readIfIntact(store);
-        archivedState = archived;
-        hasReadState = true;
-        return archived;
-    }
-
-    private boolean isArchiveAhead() {
-        ArchivedState archived = archivedState;
-        return archived != null && archived.position() > Math.max(positionAtElection, lastWrittenPosition);
-    }
-
-    /** Must precede a new leader's first entry. It delays the first upload, which would compete with the election's backlog. */
-    void onElected(SegmentLog log) {
-        positionAtElection = log.getLastIndex() == 0 ? restoredPosition : log.getLastPosition();
+    /** Delays the first upload, which would compete with the election's backlog. */
+    void onElected() {
         firstUploadNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
     }
 
-    /** Uploads what has changed. Only a leader that has committed in its term calls it. */
-    void uploadState(SequencerState committed, long nowNanos) {
+    /** Uploads what has changed through the entry at entryIndex. Only a leader that has committed in its term calls it. */
+    void uploadState(SequencerState committed, long entryIndex, long nowNanos) {
         TokenTable tokens = committed.getTokens();
         long position = committed.getPosition();
-        Layout committedLayout = committed.getLayout();
         ClusterConfig cluster = runtime.getCluster();
         if (archive == null
                 || nowNanos < firstUploadNanos
-                || (committedLayout != null
-                        && committedLayout.version() > cluster.layout().version())
+                || !isLayoutAdopted(committed)
                 || (tokens.equals(uploadedTokens)
                         && (position == uploadedPosition || nowNanos < nextPositionNanos)
                         && cluster.layout().version() == uploadedLayoutVersion
                         && nowNanos < nextVerifyNanos)) {
             return;
         }
-        long logId = committed.getLogId();
+        var version = new StateVersion(position, entryIndex, committed.getLogId());
         startTask(
                 store -> {
-                    ArchivedState archived = readState(store);
-                    if (archived != null && (archived.logId() != logId || isArchiveAhead())) {
-                        throw new CorruptDataException(
-                                "it holds another history of this cluster id, so nothing is uploaded;"
-                                        + " restore from it, or set another archive_url");
-                    }
-                    // A write that fails may still take effect.
-                    lastWrittenPosition = position;
-                    String configuration = ClusterToml.format(cluster);
-                    new ArchivedState(logId, position, cluster.layout(), configuration, tokens).write(store);
-                    replaceIfDifferent(store, CONFIGURATION_KEY, configuration.getBytes(StandardCharsets.UTF_8));
-                    if (restoredPosition > 0) {
-                        restoreSource = RestoreSource.read(store);
-                    }
+                    uploadAsLeader(store, version, cluster, tokens);
                     return tokens;
                 },
                 uploaded -> {
                     uploadedTokens = uploaded;
                     uploadedPosition = position;
-                    nextPositionNanos = nowNanos + positionIntervalNanos;
+                    nextPositionNanos = nowNanos + intervalNanos / 3;
                     uploadedLayoutVersion = cluster.layout().version();
-                    nextVerifyNanos = nowNanos + VERIFY_INTERVAL_NANOS;
+                    nextVerifyNanos = nowNanos + intervalNanos;
                 });
     }
 
-    List<String> listWarnings() {
+    /** Uploads a follower's state if the leader does not, as when only its machine cannot reach the archive. */
+    void uploadIfStale(SequencerState committed, long entryIndex, long nowNanos) {
+        if (archive == null || nowNanos < nextPollNanos || !isLayoutAdopted(committed)) {
+            return;
+        }
+        nextPollNanos = nowNanos + intervalNanos * 2 / 3;
+        StateVersion expected = polledVersion;
+        var version = new StateVersion(committed.getPosition(), entryIndex, committed.getLogId());
+        polledVersion = version;
+        ClusterConfig cluster = runtime.getCluster();
+        TokenTable tokens = committed.getTokens();
+        startTask(
+                store -> {
+                    ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::readVersions);
+                    if (expected != null && head.versions.stream().allMatch(stored -> stored.isBefore(expected))) {
+                        head = rollbackCheck.readHead(store, ArchiveHead::read);
+                        if (head.listOwners().equals(List.of(version.logId()))
+                                && head.getPosition() <= version.position()) {
+                            writeVersion(store, head, version, createState(version, cluster, tokens));
+                        }
+                    }
+                    return head;
+                },
+                _ -> {});
+    }
+
+    private boolean isLayoutAdopted(SequencerState committed) {
+        Layout layout = committed.getLayout();
+        return layout == null
+                || layout.version() <= runtime.getCluster().layout().version();
+    }
+
+    private void uploadAsLeader(Archive store, StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+        if (rollbackCheck.mayCreateStore()) {
+            store.createProvisionalStore();
+        }
+        ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::read);
+        if (head.listOwners().stream().anyMatch(owner -> owner != version.logId())
+                || rollbackCheck.hasLaterLeaderUploaded()) {
+            throw new CorruptDataException("it holds another history of this cluster id, so nothing is uploaded;"
+                    + " restore from it, or set another archive_url");
+        }
+        if (rollbackCheck.isAwaitingArchive() || rollbackCheck.getArchivedPosition() > version.position()) {
+            return;
+        }
+        ArchivedState state = createState(version, cluster, tokens);
+        writeVersion(store, head, version, state);
+        rollbackCheck.onLeaderUpload(version.position());
+        state.write(store, ArchivedState.KEY);
+        replaceIfDifferent(store, CONFIGURATION_KEY, state.configuration().getBytes(StandardCharsets.UTF_8));
+        if (restoredPosition > 0) {
+            restoreSource = RestoreSource.repair(store, restoreSource);
+            isRestoreSourceLost = restoreSource == null;
+        }
+    }
+
+    private static ArchivedState createState(StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+        return new ArchivedState(
+                version.logId(), version.position(), cluster.layout(), ClusterToml.format(cluster), tokens);
+    }
+
+    /** Deletes only versions that are older than the one it has written. */
+    private static void writeVersion(Archive store, ArchiveHead head, StateVersion version, ArchivedState state) {
+        state.write(store, version.getKey());
+        head.versions.reversed().stream()
+                .filter(stored -> stored.isBefore(version))
+                .skip(KEPT_VERSION_COUNT - 1)
+                .forEach(stored -> store.delete(stored.getKey()));
+    }
+
+    List<String> listWarnings(boolean isLeader) {
+        var warnings = new ArrayList<String>();
         RestoreSource source = restoreSource;
-        return source == null || source.isCopied()
-                ? List.of()
-                : List.of("the cluster needs the old archive " + source.url()
-                        + " until hexmoor restore, or restore --resume, has copied it");
+        if (isLeader && source != null && !source.isCopied()) {
+            warnings.add("the cluster needs the old archive " + source.url()
+                    + " until hexmoor restore, or restore --resume, has copied it");
+        }
+        if (isLeader && isRestoreSourceLost) {
+            warnings.add("both copies of the archive object " + RestoreSource.KEY
+                    + " are missing or damaged, so the cluster may still need the old archive");
+        }
+        if (rollbackCheck.getStoreState() == Archive.StoreState.PROVISIONAL) {
+            warnings.add(
+                    "the archive's directory disappeared, so the backup is provisional and the disks grow: mount its volume,"
+                            + " or delete " + runtime.getCluster().clusterId() + "/" + Archive.PROVISIONAL_MARKER
+                            + " in it if the store was replaced");
+        }
+        return warnings;
     }
 
     void addProblems(List<String> problems, boolean isLeader) {
-        ArchivedState archived = archivedState;
-        if (isLeader && isAwaitingFirstRead()) {
-            problems.add(
-                    "A new log admits nothing until the archive has answered, because that may hold an earlier one.");
+        if (isLeader) {
+            rollbackCheck.addProblems(problems);
         }
-        if (isLeader && archived != null && isArchiveAhead()) {
-            problems.add(
-                    "The archive reaches position " + archived.position() + ", but the log ended at "
-                            + positionAtElection
-                            + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
-        } else if (failure != null) {
+        if (failure != null && !(isLeader && rollbackCheck.isArchiveAhead())) {
             problems.add("Cannot use the archive for the tokens and the configuration: " + failure);
         }
     }
@@ -252,7 +287,7 @@ public final class StateArchiver {
         }
     }
 
-    static ByteReader readObject(Archive store, String key) {
+    private static ByteReader readObject(Archive store, String key) {
         ByteReader in = ChecksummedObjects.read(store, key);
         if (in == null) {
             throw new CorruptDataException("archive object " + key + " is missing or damaged");

@@ -123,10 +123,13 @@ public final class MessageType {
     /** The reply to FETCH_CHUNKS for a chunk that the sequencer no longer caches: its id. */
     public static final int CHUNK_UNAVAILABLE = 83;
 
-    /** Ledger node to sequencers: varint send time. */
+    /** Ledger node or sequencer to sequencers: varint send time. */
     public static final int FETCH_LOG_END = 90;
 
-    /** Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id. */
+    /**
+     * Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id,
+     * boolean the log has passed the rollback check, boolean the archive's directory is missing.
+     */
     public static final int LOG_END = 91;
 
     /** Replica to sibling: varint ledger, varint request id. The sibling keeps one snapshot open for the link. */

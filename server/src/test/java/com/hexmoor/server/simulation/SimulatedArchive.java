@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A cluster's archive in memory, which can be down, slow, full or damaged. */
@@ -19,6 +20,9 @@ public final class SimulatedArchive implements Archive {
     private final RandomGenerator random;
     private double failureProbability;
     private Consumer<String> writeListener = _ -> {};
+    private Predicate<String> hasDamagedResponse = _ -> false;
+    private Consumer<String> readListener = _ -> {};
+    private StoreState storeState = StoreState.PERMANENT;
     private boolean isFull;
     private long callNanos;
     private long totalCallNanos;
@@ -45,6 +49,42 @@ public final class SimulatedArchive implements Archive {
     /** Sets an action that receives the key of each object right after it is stored. */
     public void setWriteListener(Consumer<String> writeListener) {
         this.writeListener = writeListener;
+    }
+
+    /** Flips a bit in each response for which hasDamagedResponse accepts the key. The objects stay intact. */
+    public void setDamagedResponses(Predicate<String> hasDamagedResponse) {
+        this.hasDamagedResponse = hasDamagedResponse;
+    }
+
+    /** Sets an action that receives the key of each object right before it is read. */
+    public void setReadListener(Consumer<String> readListener) {
+        this.readListener = readListener;
+    }
+
+    /** Leaves an empty mount point, and returns the action that mounts the volume over whatever is written there. */
+    public Runnable unmountVolume() {
+        var volume = new TreeMap<>(objects);
+        objects.clear();
+        storeState = StoreState.MISSING;
+        return () -> {
+            objects.clear();
+            objects.putAll(volume);
+            storeState = StoreState.PERMANENT;
+        };
+    }
+
+    public void setStoreState(StoreState storeState) {
+        this.storeState = storeState;
+    }
+
+    @Override
+    public StoreState getStoreState() {
+        return storeState;
+    }
+
+    @Override
+    public void createProvisionalStore() {
+        storeState = storeState == StoreState.MISSING ? StoreState.PROVISIONAL : storeState;
     }
 
     /** Returns the stored objects, which a test may remove or damage. */
@@ -92,11 +132,18 @@ public final class SimulatedArchive implements Archive {
             throw new ArchiveException(Kind.MISSING, key, null);
         }
         System.arraycopy(bytes, (int) objectOffset, target, offset, length);
+        if (length > 0 && hasDamagedResponse.test(key)) {
+            target[offset + length - 1] ^= 1;
+        }
     }
 
     @Override
     public byte[] readAll(String key) {
-        return getObject(key).clone();
+        byte[] bytes = getObject(key).clone();
+        if (bytes.length > 0 && hasDamagedResponse.test(key)) {
+            bytes[bytes.length - 1] ^= 1;
+        }
+        return bytes;
     }
 
     @Override
@@ -126,6 +173,7 @@ public final class SimulatedArchive implements Archive {
     }
 
     private byte[] getObject(String key) {
+        readListener.accept(key);
         startCall(key);
         byte[] bytes = objects.get(key);
         if (bytes == null) {
@@ -141,7 +189,7 @@ public final class SimulatedArchive implements Archive {
     }
 
     private void injectFailure(String key) {
-        if (failureProbability > 0 && random.nextDouble() < failureProbability) {
+        if (storeState == StoreState.MISSING || (failureProbability > 0 && random.nextDouble() < failureProbability)) {
             throw new ArchiveException(Kind.UNAVAILABLE, key, null);
         }
     }

@@ -5,7 +5,9 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class SimulatedCluster {
     private final SimulatedNetwork network;
     private final SimulatedArchive archive;
     private @Nullable Archive restoredArchive;
+    private final Map<Integer, Archive> nodeArchives = new HashMap<>();
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private List<SimulatedMachine> activeMachines;
     private Consumer<SimulatedMachine> machineListener = _ -> {};
@@ -51,8 +54,13 @@ public final class SimulatedCluster {
         restoredArchive = new RestoredArchive(archive, _ -> source);
     }
 
-    Archive getNodeArchive() {
-        return restoredArchive == null ? archive : restoredArchive;
+    /** Gives one node another view of the archive, from its next start. */
+    public void setNodeArchive(int nodeIndex, Archive view) {
+        nodeArchives.put(nodeIndex, view);
+    }
+
+    Archive getNodeArchive(int nodeIndex) {
+        return nodeArchives.getOrDefault(nodeIndex, restoredArchive == null ? archive : restoredArchive);
     }
 
     /** Returns the archive that the nodes use if archive_url is set. */

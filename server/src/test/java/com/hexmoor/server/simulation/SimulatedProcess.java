@@ -115,7 +115,9 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public @Nullable Archive getArchive() {
-        return getCluster().settings().getString("archive_url", "").isEmpty() ? null : cluster.getNodeArchive();
+        return getCluster().settings().getString("archive_url", "").isEmpty()
+                ? null
+                : cluster.getNodeArchive(getSelf().index());
     }
 
     @Override

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.replica.backup.FencedArchive;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -19,8 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that return on empty or old disks, with the same cluster id, must not destroy the backup. */
@@ -84,6 +89,183 @@ class ArchiveOwnershipTest {
         fenced.setLogId(~ArchivedState.read(archive).logId());
         assertThatThrownBy(() -> new CommonCheckpoints(fenced, "USD").findAtOrBefore(16))
                 .hasMessageContaining("logId");
+    }
+
+    enum ArchiveFault {
+        OUTAGE,
+        UNMOUNTED,
+        PROVISIONAL,
+        DAMAGED_RESPONSES,
+        DAMAGED_UNVERSIONED_STATE,
+        LOST_STATE
+    }
+
+    static Stream<Arguments> listDiskAndArchiveFaults() {
+        return Stream.of(ArchiveFault.values())
+                .flatMap(fault -> Stream.of(Arguments.of(true, fault), Arguments.of(false, fault)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDiskAndArchiveFaults")
+    void archiveFaultDoesNotHideLostDisks(boolean areDisksEmpty, ArchiveFault fault) {
+        List<SimulatedMachine> machines = cluster.context.getCluster().getMachines();
+        cluster.submitTransfers(5);
+        runFor(5);
+        List<SimulatedDisk> oldDisks = machines.stream()
+                .map(machine -> areDisksEmpty
+                        ? new SimulatedDisk(cluster.context.getRandom().source())
+                        : machine.getDisk().copy())
+                .toList();
+        cluster.submitTransfers(20);
+        runFor(5);
+        long expectedPosition = cluster.getDecidedPosition();
+        for (int index = 0; index < machines.size(); index++) {
+            machines.get(index).crash();
+            machines.get(index).setDisk(oldDisks.get(index));
+        }
+        Map<String, byte[]> expectedObjects = new TreeMap<>(archive.getObjects());
+        Runnable endFault = injectFault(fault);
+        expectedObjects
+                .keySet()
+                .removeIf(key -> fault == ArchiveFault.LOST_STATE
+                        ? key.startsWith(ArchivedState.KEY)
+                        : fault == ArchiveFault.DAMAGED_UNVERSIONED_STATE && key.startsWith("cluster/states/"));
+
+        machines.forEach(machine -> machine.start(NodeFactory::createNode));
+        int callCount = cluster.workload.getCalls().size();
+        cluster.submitTransfers(40);
+        runFor(15);
+        endFault.run();
+        runFor(10);
+
+        assertThat(cluster.workload.getCalls().stream().skip(callCount)).noneMatch(SimulatedClient.Call::isFinished);
+        assertThat(listProblems())
+                .anyMatch(problem -> problem.startsWith("The archive reaches position " + expectedPosition));
+        assertThat(archive.getObjects()).containsExactlyEntriesOf(expectedObjects);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startOfAllSequencersWaitsForTheArchiveUnlessTheyAreTrusted(boolean areTrusted) {
+        var restarted = new StartedCluster(Map.of(
+                "archive_url",
+                "file:/archive",
+                "trusted_sequencers",
+                areTrusted ? "sequencer-0,sequencer-1,sequencer-2" : ""));
+        SimulatedArchive store = restarted.context.getCluster().getArchive();
+        store.setFailureProbability(1);
+        restarted.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        restarted.context.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+        restarted.submitTransfers(5);
+
+        assertThat(restarted.context.getScheduler().runUntil(restarted.workload::isFinished, 20 * SECOND))
+                .isEqualTo(areTrusted);
+        store.setFailureProbability(0);
+        restarted.requireFinished(10 * SECOND);
+    }
+
+    @Test
+    void rollingRestartOfIdleSequencersNeedsNoArchive() {
+        archive.setFailureProbability(1);
+        for (SimulatedMachine machine : listSequencers()) {
+            restartNode(machine);
+        }
+        cluster.submitTransfers(5);
+        cluster.requireFinished(5 * SECOND);
+    }
+
+    @Test
+    void followersKeepTheBackupCurrentWhileTheLeaderLacksItsMount() {
+        var mountPoint = new SimulatedArchive(cluster.context.getRandom().source());
+        mountPoint.setStoreState(Archive.StoreState.MISSING);
+        SimulatedMachine unmounted = cluster.getMachine("sequencer-1");
+        cluster.context
+                .getCluster()
+                .setNodeArchive(
+                        cluster.context
+                                .getCluster()
+                                .getConfig()
+                                .getNode("sequencer-1")
+                                .index(),
+                        mountPoint);
+        restartNode(unmounted);
+        for (int attempt = 0; attempt < 30 && !unmounted.getStatus().leader(); attempt++) {
+            restartNode(listSequencers().stream()
+                    .filter(machine -> machine.getStatus().leader())
+                    .findFirst()
+                    .orElseThrow());
+        }
+
+        cluster.submitTransfers(20);
+        cluster.requireFinished(5 * SECOND);
+        runFor(5);
+
+        assertThat(unmounted.getStatus().problems()).anyMatch(problem -> problem.startsWith("Cannot use the archive"));
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+        assertThat(mountPoint.getStoreState()).isEqualTo(Archive.StoreState.MISSING);
+    }
+
+    @Test
+    void delayedWritesOfADeposedLeaderDoNotMoveTheBackupBack() {
+        Map<String, byte[]> delayedWrites = Map.copyOf(archive.getObjects().subMap("cluster/", "cluster0"));
+        cluster.submitTransfers(20);
+        runFor(5);
+
+        archive.getObjects().putAll(delayedWrites);
+
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+    }
+
+    @Test
+    void ownerReplacesItsDamagedStateAfterAStartOfAllNodes() {
+        cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        archive.getObjects().subMap("cluster/", "cluster0").replaceAll((_, _) -> new byte[3]);
+
+        cluster.context.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.submitTransfers(5);
+        cluster.requireFinished(20 * SECOND);
+        runFor(5);
+
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+    }
+
+    /** Returns the action that ends fault. Deleted objects stay deleted. */
+    private Runnable injectFault(ArchiveFault fault) {
+        switch (fault) {
+            case OUTAGE -> archive.setFailureProbability(1);
+            case UNMOUNTED, PROVISIONAL -> {
+                Runnable mountVolume = archive.unmountVolume();
+                if (fault == ArchiveFault.PROVISIONAL) {
+                    archive.createProvisionalStore();
+                }
+                return mountVolume;
+            }
+            case DAMAGED_RESPONSES -> archive.setDamagedResponses(key -> key.startsWith("cluster/"));
+            case DAMAGED_UNVERSIONED_STATE -> {
+                archive.getObjects().keySet().removeIf(key -> key.startsWith("cluster/states/"));
+                archive.setDamagedResponses(ArchivedState.KEY::equals);
+            }
+            case LOST_STATE -> archive.getObjects().keySet().removeIf(key -> key.startsWith(ArchivedState.KEY));
+        }
+        return () -> {
+            archive.setFailureProbability(0);
+            archive.setDamagedResponses(_ -> false);
+        };
+    }
+
+    private List<SimulatedMachine> listSequencers() {
+        return cluster.context.findMachines(node -> node.role() == Role.SEQUENCER);
+    }
+
+    private void restartNode(SimulatedMachine machine) {
+        machine.crash();
+        runFor(1);
+        machine.start(NodeFactory::createNode);
+        runFor(2);
+    }
+
+    private void runFor(int seconds) {
+        cluster.context.getScheduler().runFor(seconds * SECOND);
     }
 
     private List<String> listProblems() {

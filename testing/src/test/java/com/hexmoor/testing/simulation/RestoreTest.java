@@ -9,7 +9,6 @@ import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedProcess;
@@ -132,12 +131,14 @@ class RestoreTest {
         SimulatedArchive archive = cluster.context.getCluster().getArchive();
         cluster.context.getScheduler().runFor(20 * SECOND);
         long oldPosition = cluster.getDecidedPosition();
-        byte[] oldState = archive.readAll(ArchivedState.KEY);
+        Map<String, byte[]> stateObjects = archive.getObjects().subMap("cluster/", "cluster0");
+        Map<String, byte[]> oldState = Map.copyOf(stateObjects);
         cluster.submitTransfers(10);
         cluster.context.getScheduler().runFor(5 * SECOND);
         assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition + 10);
 
-        archive.getObjects().put(ArchivedState.KEY, oldState);
+        stateObjects.clear();
+        stateObjects.putAll(oldState);
 
         assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(oldPosition);
     }

@@ -4,6 +4,7 @@ import com.hexmoor.server.config.ArchiveUrl;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.storage.archive.RestoredArchive;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,24 @@ public final class Archives {
     public static @Nullable Archive openOwnObjects(ClusterConfig cluster, Path clusterDirectory) {
         String url = cluster.settings().getString("archive_url", "");
         return url.isEmpty() ? null : open(url, clusterDirectory, cluster.clusterId() + "/");
+    }
+
+    /**
+     * Creates the directory of a cluster whose id is new, which is its nodes' proof that the store holds no earlier log.
+     * Returns that directory if it could not be created from this machine, and otherwise null.
+     */
+    public static @Nullable Path prepareStore(ClusterConfig cluster, Path clusterDirectory) {
+        if (!(openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive)) {
+            return null;
+        }
+        try {
+            archive.createRoot(archive.getRoot()
+                    .normalize()
+                    .startsWith(clusterDirectory.toAbsolutePath().normalize()));
+        } catch (IOException _) {
+            return archive.getRoot();
+        }
+        return archive.getStoreState() == Archive.StoreState.MISSING ? archive.getRoot() : null;
     }
 
     public static Archive openCluster(String url, UUID clusterId) {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,8 +24,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * An archive in a directory that all nodes share. Like a bucket, the base directory must exist: if a volume is not
- * mounted, creating it would put the only copy of the history on one node's own disk.
+ * An archive in a directory that all nodes share. The mount point of a volume that is not mounted is an empty directory,
+ * so the archive is unavailable unless the cluster's own subdirectory exists, and no write creates that.
  */
 final class DirectoryArchive implements Archive {
     private static final String UPLOADS = ".uploads";
@@ -79,7 +80,7 @@ final class DirectoryArchive implements Archive {
     public List<String> list(String directory, String startAfter, int limit) {
         return runOrDefault(directory, List.of(), () -> {
             try (Stream<Path> entries = Files.list(root.resolve(directory))) {
-                return entries.filter(entry -> !entry.endsWith(UPLOADS))
+                return entries.filter(entry -> !entry.endsWith(UPLOADS) && !entry.endsWith(PROVISIONAL_MARKER))
                         .map(entry -> entry.getFileName() + (Files.isDirectory(entry) ? "/" : ""))
                         .filter(name -> name.compareTo(startAfter) > 0)
                         .sorted()
@@ -94,13 +95,55 @@ final class DirectoryArchive implements Archive {
         runAction(key, () -> Files.deleteIfExists(root.resolve(key)));
     }
 
-    private boolean write(Path file, ArchiveContent content, boolean replaces) throws IOException {
-        if (!Files.isDirectory(base)) {
-            throw new NoSuchFileException(base.toString());
+    @Override
+    public StoreState getStoreState() {
+        if (!Files.isDirectory(root)) {
+            return StoreState.MISSING;
         }
-        Path uploads = Files.createDirectories(root.resolve(UPLOADS));
+        return Files.notExists(root.resolve(PROVISIONAL_MARKER)) ? StoreState.PERMANENT : StoreState.PROVISIONAL;
+    }
+
+    @Override
+    public void createProvisionalStore() {
+        if (!Files.notExists(root)) {
+            return;
+        }
+        // The rename makes the directory appear with its marker.
+        Path staged = root.resolveSibling("." + root.getFileName());
+        try {
+            createBelow(base, staged);
+            Files.write(staged.resolve(PROVISIONAL_MARKER), new byte[0]);
+            syncDirectories(staged);
+            Files.move(staged, root);
+            syncDirectories(root);
+        } catch (IOException e) {
+            throw new ArchiveException(Kind.UNAVAILABLE, PROVISIONAL_MARKER, e);
+        }
+    }
+
+    Path getRoot() {
+        return root;
+    }
+
+    /** Creates the directory of a new cluster if the base directory exists, or if createsBase. */
+    void createRoot(boolean createsBase) throws IOException {
+        if (createsBase || Files.isDirectory(base)) {
+            syncDirectories(Files.createDirectories(root));
+            // The operator need not be the nodes' user, which can write to the base directory.
+            for (String attribute : List.of("unix:gid", "unix:mode", "unix:uid")) {
+                try {
+                    Files.setAttribute(root, attribute, Files.getAttribute(base, attribute));
+                } catch (FileSystemException _) {
+                    // Only a privileged user can change the owner.
+                }
+            }
+        }
+    }
+
+    private boolean write(Path file, ArchiveContent content, boolean replaces) throws IOException {
+        Path uploads = createBelow(root, root.resolve(UPLOADS));
         deleteAbandonedUploads(uploads);
-        Path parent = Files.createDirectories(Objects.requireNonNull(file.getParent()));
+        Path parent = createBelow(root, Objects.requireNonNull(file.getParent()));
         Path upload = uploads.resolve(UUID.randomUUID().toString());
         boolean isWritten = true;
         try (FileChannel channel = FileChannel.open(upload, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -118,7 +161,25 @@ final class DirectoryArchive implements Archive {
         } finally {
             Files.deleteIfExists(upload);
         }
-        // Another node may have created any of these entries without syncing it yet.
+        syncDirectories(parent);
+        return isWritten;
+    }
+
+    /** Creates directory and its parents, but fails instead of creating ancestor, whose volume may just have been unmounted. */
+    private static Path createBelow(Path ancestor, Path directory) throws IOException {
+        if (!directory.equals(ancestor) && !Files.isDirectory(directory)) {
+            createBelow(ancestor, Objects.requireNonNull(directory.getParent()));
+            try {
+                Files.createDirectory(directory);
+            } catch (FileAlreadyExistsException _) {
+                // Another writer has created it.
+            }
+        }
+        return directory;
+    }
+
+    /** Another node may have created any entry between base and parent without syncing it yet. */
+    private void syncDirectories(Path parent) throws IOException {
         for (Path directory = parent;
                 directory != null && directory.startsWith(base);
                 directory = directory.getParent()) {
@@ -126,7 +187,6 @@ final class DirectoryArchive implements Archive {
                 channel.force(true);
             }
         }
-        return isWritten;
     }
 
     private static void deleteAbandonedUploads(Path uploads) throws IOException {
@@ -151,12 +211,26 @@ final class DirectoryArchive implements Archive {
     }
 
     private <T> T runAction(String key, FileAction<T> action) {
+        requireRoot(key);
         try {
             return action.run();
         } catch (NoSuchFileException | EOFException e) {
-            throw new ArchiveException(Files.isDirectory(base) ? Kind.MISSING : Kind.UNAVAILABLE, key, e);
+            requireRoot(key);
+            throw new ArchiveException(Kind.MISSING, key, e);
         } catch (IOException | UncheckedIOException e) {
             throw new ArchiveException(Kind.UNAVAILABLE, key, e);
+        }
+    }
+
+    private void requireRoot(String key) {
+        if (!Files.isDirectory(root)) {
+            throw new ArchiveException(
+                    Kind.UNAVAILABLE,
+                    key,
+                    new NoSuchFileException(
+                            root.toString(),
+                            null,
+                            "mount the archive's volume, or create this directory if the store is new"));
         }
     }
 }

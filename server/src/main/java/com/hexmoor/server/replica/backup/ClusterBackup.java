@@ -4,11 +4,14 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.StateArchiver;
 import com.hexmoor.server.storage.archive.RestoreSource;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The archive of a cluster, as the source of a restore. It is only read. Methods block, and throw ArchiveException. */
 public final class ClusterBackup {
@@ -21,6 +24,9 @@ public final class ClusterBackup {
     private final ArchivedState state;
     private final long position;
     private final List<LedgerBackup> ledgers;
+    private final List<String> damage = new ArrayList<>();
+    private final List<String> limitingLedgers = new ArrayList<>();
+    private final long lastKnownPosition;
 
     public ClusterBackup(Archive source) {
         this(source, ClusterBackup::mapSerially);
@@ -28,13 +34,31 @@ public final class ClusterBackup {
 
     public ClusterBackup(Archive source, Mapper mapper) {
         this.mapper = mapper;
-        state = ArchivedState.read(source);
+        state = ArchivedState.read(source, damage::add);
         List<LedgerBackup> known = state.layout().ledgers().stream()
                 .map(code -> new LedgerBackup(source, code))
                 .toList();
+        List<ArchivedHistory.Extent> extents = mapper.mapItems(known, LedgerBackup::findExtent);
         long completePosition =
-                mapper.mapItems(known, LedgerBackup::findEndPosition).stream().reduce(state.position(), Math::min);
+                extents.stream().mapToLong(extent -> extent.end().position()).reduce(state.position(), Math::min);
+        long listedPosition = extents.stream()
+                .mapToLong(ArchivedHistory.Extent::listedPosition)
+                .reduce(state.position(), Math::min);
         position = completePosition;
+        lastKnownPosition = extents.stream()
+                .mapToLong(ArchivedHistory.Extent::listedPosition)
+                .reduce(state.position(), Math::max);
+        for (int index = 0; index < extents.size(); index++) {
+            ArchivedHistory.Extent extent = extents.get(index);
+            String code = state.layout().ledgers().get(index);
+            if (extent.end().position() < listedPosition) {
+                damage.add("ledger %s ends at position %d in place of %d, because %s"
+                        .formatted(code, extent.end().position(), extent.listedPosition(), extent.damage()));
+            }
+            if (extent.end().position() == position) {
+                limitingLedgers.add(code);
+            }
+        }
         int firstAbsentIndex = mapper.mapItems(known, ledger -> ledger.existsAt(completePosition))
                 .indexOf(false);
         ledgers = firstAbsentIndex < 0 ? known : known.subList(0, firstAbsentIndex);
@@ -46,6 +70,24 @@ public final class ClusterBackup {
     /** Returns the last position through which the archive has every operation, with its outcome, ledgers and principal. */
     public long getPosition() {
         return position;
+    }
+
+    /** Describes the missing and damaged objects without which the position or the tokens would be newer. */
+    public List<String> listDamage() {
+        return List.copyOf(damage);
+    }
+
+    /** Returns why the position is before the last one that any object names, or null if it is not. */
+    public @Nullable String describeShortfall() {
+        return position == lastKnownPosition
+                ? null
+                : "the old log reached at least position %d, but the archived %s at position %d"
+                        .formatted(
+                                lastKnownPosition,
+                                limitingLedgers.isEmpty()
+                                        ? "tokens and configuration end"
+                                        : "history of " + String.join(", ", limitingLedgers) + " ends",
+                                position);
     }
 
     /** Returns the text of cluster.toml, which may also list ledgers that were added after the position. */

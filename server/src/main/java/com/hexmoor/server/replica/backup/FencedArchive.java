@@ -3,12 +3,14 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.sequencer.ArchiveHead;
 import com.hexmoor.server.sequencer.ArchivedState;
 import java.util.List;
 
 /**
  * A ledger node's view of the archive, which refuses every call if the archive is the backup of another log with this
- * cluster's id. A mix of two histories would restore neither, and answer queries with the wrong balances.
+ * cluster's id. A mix of two histories would restore neither, and answer queries with the wrong balances. Each write
+ * needs a new proof of ownership, because a mount can put another store at the same path.
  */
 public final class FencedArchive implements Archive {
     private final Archive archive;
@@ -32,19 +34,24 @@ public final class FencedArchive implements Archive {
 
     @Override
     public boolean create(String key, ArchiveContent content) {
-        checkOwner(key);
+        checkWriteAccess(key);
         return archive.create(key, content);
     }
 
     @Override
     public void replace(String key, ArchiveContent content) {
-        checkOwner(key);
+        checkWriteAccess(key);
         archive.replace(key, content);
     }
 
     @Override
+    public StoreState getStoreState() {
+        return archive.getStoreState();
+    }
+
+    @Override
     public void delete(String key) {
-        checkOwner(key);
+        checkWriteAccess(key);
         archive.delete(key);
     }
 
@@ -78,17 +85,28 @@ public final class FencedArchive implements Archive {
         return archive.list(directory, startAfter, limit);
     }
 
+    /** An archive without an owner can be read: a restored cluster loads its image before its log has uploaded a state. */
     private void checkOwner(String key) {
-        ArchivedState state = isVerified ? null : ArchivedState.readIfIntact(archive);
-        if (state != null) {
-            if (state.logId() != logId) {
-                throw new ArchiveException(
-                        ArchiveException.Kind.UNAVAILABLE,
-                        key,
-                        new IllegalStateException("the archive has logId=%d, but the sequencers have reported %d"
-                                .formatted(state.logId(), logId)));
-            }
-            isVerified = true;
+        if (!isVerified) {
+            verifyOwner(key, false);
+        }
+    }
+
+    private void checkWriteAccess(String key) {
+        verifyOwner(key, true);
+    }
+
+    private void verifyOwner(String key, boolean needsOwner) {
+        List<Long> owners = (isVerified ? ArchiveHead.readVersions(archive) : ArchiveHead.read(archive)).listOwners();
+        boolean isOwner = owners.equals(List.of(logId));
+        isVerified = isOwner;
+        if (!isOwner && (needsOwner || !owners.isEmpty())) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    key,
+                    new IllegalStateException(
+                            "the archive has the state of logIds=%s, but the sequencers have reported %d"
+                                    .formatted(owners, logId)));
         }
     }
 }

@@ -33,12 +33,13 @@ final class LedgerBackup {
         history = new ArchivedHistory(source, ledgerCode);
     }
 
-    long findEndPosition() {
-        long position = history.findEnd().position();
-        if (position == 0) {
-            throw new IllegalArgumentException("the archive has no history of ledger " + ledgerCode + " yet");
+    ArchivedHistory.Extent findExtent() {
+        ArchivedHistory.Extent extent = history.findExtent();
+        if (extent.end().position() == 0) {
+            throw new IllegalArgumentException("the archive has no history of ledger " + ledgerCode
+                    + (extent.damage() == null ? " yet" : ": " + extent.damage()));
         }
-        return position;
+        return extent;
     }
 
     /** A ledger's first record is its creation. */

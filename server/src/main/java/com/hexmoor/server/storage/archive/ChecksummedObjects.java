@@ -8,10 +8,13 @@ import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.ChecksummedBlock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Small archive objects that consist of one checksummed block. Methods block, and throw {@link ArchiveException}. */
 public final class ChecksummedObjects {
+    private static final int READ_ATTEMPT_COUNT = 3;
+
     private ChecksummedObjects() {}
 
     public static void write(Archive archive, String key, ByteWriter payload) {
@@ -29,20 +32,48 @@ public final class ChecksummedObjects {
         archive.replace(key, ArchiveContent.of(block.getArray(), 0, block.getLength()));
     }
 
-    /** Returns the payload, or null if the object is missing or damaged. */
+    /** Returns the payload, or null if the object is missing or damaged. Only for objects that can be derived again. */
     public static @Nullable ByteReader read(Archive archive, String key) {
         try {
-            var in = new ByteReader(archive.readAll(key));
-            in.skip(ChecksummedBlock.HEADER_BYTES);
-            ChecksummedBlock.verify(in.getArray(), 0, in.getArray().length, key, 0);
-            return in;
-        } catch (CorruptDataException | MalformedDataException damaged) {
+            return readIfPresent(archive, key);
+        } catch (CorruptDataException damaged) {
             return null;
+        }
+    }
+
+    /** Returns the payload, or null if the object is missing. Throws CorruptDataException if repeated reads are damaged. */
+    public static @Nullable ByteReader readIfPresent(Archive archive, String key) {
+        try {
+            return retryIfDamaged(() -> readPayload(archive, key));
         } catch (ArchiveException failure) {
             if (failure.getKind() == ArchiveException.Kind.MISSING) {
                 return null;
             }
             throw failure;
+        }
+    }
+
+    /** Repeats a read that throws CorruptDataException, since a damaged response does not prove that the object is damaged. */
+    public static <T> T retryIfDamaged(Supplier<T> read) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read.get();
+            } catch (CorruptDataException damage) {
+                if (attempt == READ_ATTEMPT_COUNT) {
+                    throw damage;
+                }
+            }
+        }
+    }
+
+    private static ByteReader readPayload(Archive archive, String key) {
+        var in = new ByteReader(archive.readAll(key));
+        try {
+            in.skip(ChecksummedBlock.HEADER_BYTES);
+            ChecksummedBlock.verify(in.getArray(), 0, in.getArray().length, key, 0);
+            return in;
+        } catch (CorruptDataException | MalformedDataException damage) {
+            throw new CorruptDataException("archive object " + key + " is damaged");
         }
     }
 }

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param isCopied whether the restored cluster's own archive has all of them
  */
 public record RestoreSource(String url, UUID clusterId, long position, List<LedgerExtent> ledgers, boolean isCopied) {
-    private static final String KEY = "cluster/restore-source";
+    public static final String KEY = "cluster/restore-source";
+
+    /** Nothing can derive this record again, so it is stored twice. */
+    private static final List<String> COPY_KEYS = List.of(KEY, KEY + ".copy");
+
     private static final List<String> DIRECTORY_NAMES = List.of("history", "ids", "checkpoints");
     private static final Pattern INHERITABLE_PATH =
             Pattern.compile("ledgers/([^/]+)/(" + String.join("|", DIRECTORY_NAMES) + ")/.*");
@@ -31,9 +35,32 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     /** A ledger inherits its first segmentCount segments, and the id files that end at or before idPosition. */
     public record LedgerExtent(String code, long segmentCount, long idPosition) {}
 
-    /** Returns null if the cluster of archive was not restored, or if the object is lost. */
+    /** Returns null if the cluster of archive was not restored, or if no copy is intact. */
     public static @Nullable RestoreSource read(Archive archive) {
-        ByteReader in = ChecksummedObjects.read(archive, KEY);
+        RestoreSource first = readCopy(archive, KEY);
+        return first != null && first.isCopied ? first : selectLater(first, readCopy(archive, COPY_KEYS.getLast()));
+    }
+
+    /** Rewrites each lost or outdated copy from the other one, or from known, and returns the record if there is any. */
+    public static @Nullable RestoreSource repair(Archive archive, @Nullable RestoreSource known) {
+        RestoreSource intact = read(archive);
+        RestoreSource source = selectLater(intact, known);
+        // If only the responses are damaged, the copy that is left may be later than known.
+        for (String key : intact == null ? List.of(KEY) : COPY_KEYS) {
+            RestoreSource stored = readCopy(archive, key);
+            if (source != null && (stored == null || (source.isCopied && !stored.isCopied))) {
+                source.writeCopy(archive, key);
+            }
+        }
+        return source;
+    }
+
+    private static @Nullable RestoreSource selectLater(@Nullable RestoreSource first, @Nullable RestoreSource second) {
+        return first == null || (second != null && second.isCopied) ? second : first;
+    }
+
+    private static @Nullable RestoreSource readCopy(Archive archive, String key) {
+        ByteReader in = ChecksummedObjects.read(archive, key);
         return in == null
                 ? null
                 : new RestoreSource(
@@ -47,11 +74,15 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     }
 
     public void write(Archive target) {
+        COPY_KEYS.forEach(key -> writeCopy(target, key));
+    }
+
+    private void writeCopy(Archive target, String key) {
         ByteWriter out = new ByteWriter().writeString(url).writeString(clusterId.toString());
         out.writeVarint(position).writeVarint(ledgers.size());
         ledgers.forEach(ledger ->
                 out.writeString(ledger.code).writeVarint(ledger.segmentCount).writeVarint(ledger.idPosition));
-        ChecksummedObjects.write(target, KEY, out.writeBoolean(isCopied));
+        ChecksummedObjects.write(target, key, out.writeBoolean(isCopied));
     }
 
     /** Lazily lists the inherited objects in source. */

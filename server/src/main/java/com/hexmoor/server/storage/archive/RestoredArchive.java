@@ -69,6 +69,16 @@ public final class RestoredArchive implements Archive {
     }
 
     @Override
+    public StoreState getStoreState() {
+        return own.getStoreState();
+    }
+
+    @Override
+    public void createProvisionalStore() {
+        own.createProvisionalStore();
+    }
+
+    @Override
     public void delete(String key) {
         own.delete(key);
     }

@@ -9,8 +9,10 @@ import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +30,21 @@ public final class ArchivedHistory {
     private static final int DIRECTORY_SHIFT = 12;
     private static final int DIGIT_COUNT = 16;
     private static final int LIST_PAGE_NAMES = 1000;
+    private static final int MAX_LISTING_COUNT = 50;
+    private static final Pattern SEGMENT_NAME =
+            Pattern.compile("[0-9a-f]{16}" + Pattern.quote(HistoryFormat.SEGMENT_SUFFIX));
     private static final Pattern TAIL_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
 
     /** An object with the records in (afterPosition, lastPosition], which end with a mark at lastPosition. */
     record Tail(long afterPosition, long lastPosition) {}
+
+    /**
+     * The archive holds every record through end, and has objects that reach listedPosition.
+     *
+     * @param damage why end is before listedPosition, or null if it is not
+     */
+    public record Extent(
+            LogCursor end, long listedPosition, @Nullable String damage) {}
 
     final Archive objects;
 
@@ -58,28 +71,96 @@ public final class ArchivedHistory {
         segmentsEndPosition = other.segmentsEndPosition;
     }
 
-    /** Returns the last log cursor through which the archive holds every record of the ledger, with its outcome. */
+    /** Returns the highest position in the name of any ledger's tail, or 0. */
+    public static long findLastTailPosition(Archive objects) {
+        return objects.list("ledgers/", "", Integer.MAX_VALUE).stream()
+                .filter(name -> name.endsWith("/"))
+                .flatMap(name ->
+                        new ArchivedHistory(objects, name.substring(0, name.length() - 1)).listTails().stream())
+                .mapToLong(Tail::lastPosition)
+                .reduce(0, Math::max);
+    }
+
+    /**
+     * Returns the last log cursor through which the archive holds every record of the ledger, with its outcome. Its checksum
+     * is 0 if only a segment reaches it.
+     */
     public LogCursor findEnd() {
-        // Tails are deleted after their segments are uploaded, so they are listed first.
-        List<Tail> tails = listTails();
-        findSegments();
-        LogCursor end = LogCursor.START;
-        for (Tail tail : selectChain(tails, segmentsEndPosition)) {
-            ByteReader records = ChecksummedObjects.read(objects, getKey(tail));
-            if (records == null) {
-                break;
+        return findExtent().end();
+    }
+
+    /** A running cluster replaces tails meanwhile, so neither a listing nor a missing tail is final until it repeats. */
+    public Extent findExtent() {
+        var marks = new HashMap<Tail, LogCursor>();
+        List<Tail> previousTails = null;
+        for (int count = 0; count < MAX_LISTING_COUNT; count++) {
+            // Tails are deleted after their segments are uploaded, so they are listed first.
+            List<Tail> tails = listTails();
+            findSegments();
+            Extent extent = readExtent(tails, marks);
+            // One listing of a directory can miss both a tail and its replacement.
+            if (previousTails != null
+                    && (tails.equals(previousTails)
+                            || (extent.damage == null && extent.end.position() >= getLastPosition(previousTails)))) {
+                return extent;
             }
-            var mark = new HistoryRecord();
-            mark.parse(records.getArray(), records.getArray().length - HistoryRecord.MARK_BYTES);
-            end = mark.getCursor();
+            previousTails = tails;
         }
-        for (long number = segmentCount - 1; number >= 0 && end.position() == 0; number--) {
-            ByteReader marks = ChecksummedObjects.read(objects, getKey(number, HistoryFormat.MARKS_SUFFIX));
-            for (int remaining = marks == null ? 0 : marks.readCount(); marks != null && remaining > 0; remaining--) {
-                end = LogCursor.decode(marks);
+        throw createListingFailure();
+    }
+
+    /** Finds the longest chain of intact tails. marks has the last mark of each tail that was read before. */
+    private Extent readExtent(List<Tail> tails, Map<Tail, LogCursor> marks) {
+        var candidates = new ArrayList<>(tails);
+        var unreadableKeys = new ArrayList<String>();
+        LogCursor end = segmentsEndPosition == 0 ? LogCursor.START : new LogCursor(segmentsEndPosition, 0);
+        for (List<Tail> chain = selectChain(candidates, end.position());
+                !chain.isEmpty();
+                chain = selectChain(candidates, end.position())) {
+            Tail tail = chain.getFirst();
+            candidates.remove(tail);
+            LogCursor mark = marks.computeIfAbsent(tail, this::readLastMark);
+            if (mark == null) {
+                unreadableKeys.add(getKey(tail));
+            } else {
+                end = mark;
             }
         }
-        return end;
+        long listedPosition = Math.max(segmentsEndPosition, getLastPosition(tails));
+        String cause = unreadableKeys.isEmpty()
+                ? "no object in " + tailDirectory + " or " + segmentDirectory + " follows position " + end.position()
+                : "the archive objects " + unreadableKeys + " are missing or damaged";
+        return new Extent(end, listedPosition, end.position() < listedPosition ? cause : null);
+    }
+
+    private @Nullable LogCursor readLastMark(Tail tail) {
+        ByteReader records = readTail(tail);
+        return records == null ? null : parseLastMark(records);
+    }
+
+    /** Returns null if the object is missing or damaged, or ends elsewhere than its name says. */
+    @Nullable
+    ByteReader readTail(Tail tail) {
+        ByteReader records = ChecksummedObjects.read(objects, getKey(tail));
+        return records != null && parseLastMark(records).position() == tail.lastPosition ? records : null;
+    }
+
+    private static LogCursor parseLastMark(ByteReader records) {
+        var mark = new HistoryRecord();
+        mark.parse(records.getArray(), records.getArray().length - HistoryRecord.MARK_BYTES);
+        return mark.getCursor();
+    }
+
+    private static long getLastPosition(List<Tail> tails) {
+        return tails.stream().mapToLong(Tail::lastPosition).reduce(0, Math::max);
+    }
+
+    private ArchiveException createListingFailure() {
+        return new ArchiveException(
+                ArchiveException.Kind.UNAVAILABLE,
+                tailDirectory,
+                new IllegalStateException(
+                        "a tail was unreadable or replaced after each of " + MAX_LISTING_COUNT + " listings"));
     }
 
     /**
@@ -162,8 +243,10 @@ public final class ArchivedHistory {
     private void findSegments() {
         segmentCount = 0;
         for (String subdirectory : listNames(segmentDirectory).reversed()) {
-            for (String name : segmentCount == 0 ? listNames(segmentDirectory + subdirectory) : List.<String>of()) {
-                segmentCount = name.endsWith(HistoryFormat.SEGMENT_SUFFIX) ? parseNumber(name, 0) + 1 : segmentCount;
+            for (String name : segmentCount == 0 && subdirectory.endsWith("/")
+                    ? listNames(segmentDirectory + subdirectory)
+                    : List.<String>of()) {
+                segmentCount = SEGMENT_NAME.matcher(name).matches() ? parseNumber(name, 0) + 1 : segmentCount;
             }
         }
         segmentsEndPosition =
@@ -182,11 +265,27 @@ public final class ArchivedHistory {
 
     private SegmentRange readRange(long number) {
         String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
-        return SegmentFooter.read(new ArchiveCache(objects, 1 << 10, 2).open(key), key, number)
+        return ChecksummedObjects.retryIfDamaged(
+                        () -> SegmentFooter.read(new ArchiveCache(objects, 1 << 10, 2).open(key), key, number))
                 .range();
     }
 
     private long copySegmentRecords(long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+        var records = new ByteWriter();
+        long reachedPosition = ChecksummedObjects.retryIfDamaged(() -> {
+            try {
+                return copyBlocks(afterPosition, throughPosition, maxBytes, records.clear());
+            } catch (CorruptDataException damage) {
+                // The open segment caches the damaged response.
+                segment = null;
+                throw damage;
+            }
+        });
+        out.writeBytes(records);
+        return reachedPosition;
+    }
+
+    private long copyBlocks(long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
         if (segment == null || !segment.contains(afterPosition + 1)) {
             long number = segment != null && segment.contains(afterPosition)
                     ? segment.number() + 1
@@ -214,19 +313,32 @@ public final class ArchivedHistory {
     }
 
     private long copyTailRecords(long afterPosition, long throughPosition, ByteWriter out) {
-        List<Tail> chain = selectChain(listTails(), afterPosition);
-        ByteReader in = chain.isEmpty() || chain.getFirst().lastPosition == afterPosition
-                ? null
-                : ChecksummedObjects.read(objects, getKey(chain.getFirst()));
-        if (in == null) {
-            // A running cluster may have replaced the tail with a segment.
+        List<Tail> previousTails = null;
+        for (int count = 0; count < MAX_LISTING_COUNT; count++) {
+            List<Tail> tails = listTails().stream()
+                    .filter(tail -> tail.afterPosition <= afterPosition && afterPosition < tail.lastPosition)
+                    .toList();
+            for (Tail tail : tails.reversed()) {
+                ByteReader in = readTail(tail);
+                if (in != null) {
+                    return copyRecords(in, afterPosition, throughPosition, out);
+                }
+            }
+            // A running cluster may have replaced the tail with a segment, or with a longer tail.
             findSegments();
             if (afterPosition < segmentsEndPosition) {
                 return copySegmentRecords(afterPosition, throughPosition, 0, out);
             }
-            throw new CorruptDataException(
-                    "no valid object in " + tailDirectory + " follows position=" + afterPosition);
+            if (tails.equals(previousTails)) {
+                throw new CorruptDataException(
+                        "no valid object in " + tailDirectory + " follows position=" + afterPosition);
+            }
+            previousTails = tails;
         }
+        throw createListingFailure();
+    }
+
+    private static long copyRecords(ByteReader in, long afterPosition, long throughPosition, ByteWriter out) {
         var record = new HistoryRecord();
         for (int offset = in.getOffset(); offset < in.getArray().length; ) {
             offset = record.parse(in.getArray(), offset);

@@ -52,7 +52,7 @@ final class SegmentDeleter {
 
     private SegmentPrefix verifyNextSegment(SegmentPrefix deleted) {
         long number = deleted.segmentCount();
-        if (!context.verifyArchivedCopy(number)) {
+        if (!context.archive.objects.verifyPermanentCopy(() -> context.verifyArchivedCopy(number))) {
             throw new HistoryUnavailableException(
                     "the archive's copy of segment=" + number + " differs from the local file");
         }

@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
@@ -113,15 +114,17 @@ final class TailUploader {
         if (endPosition > takeoverPosition) {
             return endPosition;
         }
-        chain = scrubChain(chain, sample);
+        int intactCount = scrubChain(chain, sample).size();
+        ArchivedHistory.Tail damaged = intactCount < chain.size() ? chain.get(intactCount) : null;
+        chain = chain.subList(0, intactCount);
         endPosition = chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
         var added = new ArrayList<ArchivedHistory.Tail>();
         if (chain.isEmpty() && endPosition == through.position() && endPosition > 0) {
             // The log ends with a segment, whose marks need not include this one.
             var mark = new ByteWriter();
             HistoryRecord.encodeMark(through, mark);
-            ChecksummedObjects.write(
-                    archive.objects, archive.getKey(new ArchivedHistory.Tail(endPosition, endPosition)), mark);
+            added.add(new ArchivedHistory.Tail(endPosition, endPosition));
+            ChecksummedObjects.write(archive.objects, archive.getKey(added.getLast()), mark);
         } else if (endPosition < through.position()) {
             boolean mergesLast = !chain.isEmpty()
                     && archive.objects.getSize(archive.getKey(chain.getLast()))
@@ -135,8 +138,9 @@ final class TailUploader {
             }
         }
         tails.removeAll(added);
+        // A damaged tail stays until its records are uploaded again, because only the responses may have been damaged.
         tails.stream()
-                .filter(tail -> isReplaced(tail, added))
+                .filter(tail -> tail.equals(damaged) || isReplaced(tail, added))
                 .forEach(tail -> archive.objects.delete(archive.getKey(tail)));
         return endPosition;
     }
@@ -146,9 +150,8 @@ final class TailUploader {
         scrubBudgetBytes = Math.min(0, scrubBudgetBytes) + SCRUB_BYTES_PER_ROUND;
         for (int count = 0; count < chain.size() && scrubBudgetBytes > 0; count++) {
             int index = Math.floorMod(sample + count, chain.size());
-            ByteReader records = ChecksummedObjects.read(archive.objects, archive.getKey(chain.get(index)));
+            ByteReader records = archive.readTail(chain.get(index));
             if (records == null) {
-                archive.objects.delete(archive.getKey(chain.get(index)));
                 return chain.subList(0, index);
             }
             scrubBudgetBytes -= records.getRemaining();
@@ -166,9 +169,17 @@ final class TailUploader {
 
     /** Only a strictly larger object replaces a tail, so two uploaders cannot delete each other's. */
     private boolean isReplaced(ArchivedHistory.Tail tail, List<ArchivedHistory.Tail> added) {
-        return tail.lastPosition() < context.store.archived.lastPosition()
-                || added.stream()
+        return added.stream()
                         .anyMatch(other -> other.afterPosition() <= tail.afterPosition()
-                                && other.lastPosition() >= tail.lastPosition());
+                                && other.lastPosition() >= tail.lastPosition())
+                || isInArchivedSegment(tail);
+    }
+
+    /** The segment may have been confirmed in a provisional store, which a mount has hidden since. */
+    private boolean isInArchivedSegment(ArchivedHistory.Tail tail) {
+        SegmentPrefix archived = context.store.archived;
+        return tail.lastPosition() < archived.lastPosition()
+                && archive.objects.getSize(archive.getKey(archived.segmentCount() - 1, HistoryFormat.SEGMENT_SUFFIX))
+                        != Archive.ABSENT;
     }
 }

@@ -80,7 +80,7 @@ final class IdArchive {
     /** Deletes an archived file if the archive still holds it, and returns whether it did. */
     boolean deleteLocalCopy(SealedName name) {
         IdFile local = directory.openIfPresent(name.text());
-        if (local != null && !tryWithFile(local, file -> verifyObject(name, file))) {
+        if (local != null && !tryWithFile(local, file -> archive.verifyPermanentCopy(() -> verifyObject(name, file)))) {
             return false;
         }
         directory.deleteFile(name.text());

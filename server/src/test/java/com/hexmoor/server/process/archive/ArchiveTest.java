@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,27 @@ class ArchiveTest {
     }
 
     @Test
-    void directoryKeepsTheContract() {
+    void bareMountPointIsUnavailableAndStaysEmpty() {
+        checkOutage(Archives.openCluster("file:" + directory, CLUSTER_ID));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void recreatedDirectoryIsProvisionalUntilItsMarkerIsDeleted() throws IOException {
+        Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
+        archive.createProvisionalStore();
+        checkContract(archive);
+        checkFailure(Kind.UNAVAILABLE, () -> archive.verifyPermanentCopy(() -> true));
+
+        Files.delete(directory.resolve(CLUSTER_ID + "/" + Archive.PROVISIONAL_MARKER));
+        archive.createProvisionalStore();
+
+        assertThat(archive.verifyPermanentCopy(() -> true)).isTrue();
+    }
+
+    @Test
+    void directoryKeepsTheContract() throws IOException {
+        Files.createDirectory(directory.resolve(CLUSTER_ID.toString()));
         checkContract(Archives.openCluster("file:" + directory, CLUSTER_ID));
         checkClustersAreSeparate("file:" + directory);
         checkOutage(Archives.openCluster("file:" + directory.resolve("unmounted"), CLUSTER_ID));
@@ -189,8 +210,10 @@ class ArchiveTest {
     }
 
     private static void checkClustersAreSeparate(String url) {
-        assertThat(Archives.openCluster(url, new UUID(0, 2)).list("", "", 10)).isEmpty();
         assertThat(Archives.openRoot(url).list("", "", 10)).containsExactly(CLUSTER_ID + "/");
+        Archive other = Archives.openCluster(url, new UUID(0, 2));
+        other.createProvisionalStore();
+        assertThat(other.list("", "", 10)).isEmpty();
     }
 
     private static void checkOutage(Archive archive) {

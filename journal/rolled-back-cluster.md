@@ -1,0 +1,20 @@
+# A rolled-back cluster paid twice while its archive was unreachable
+
+**Found by** a model's check of the documents: the guarantees said that rolled-back nodes admit nothing, and the recovery page stated this exception.
+
+**How it showed.** Every node returned on an older copy of its disk while the archive was absent. An account that had paid all of its 100 paid 100 again, at the same position.
+
+**Cause.** Only a new log waited for the archive's answer.
+
+**Fix.** `RollbackCheck`: after each start, a sequencer admits as leader only once the archive has answered, or a peer has said that the log passed this check. It asks
+its peers only after it has caught up. The result lives in memory alone, since a disk can be rolled back with it. It survives a rolling restart, and not a start of all three.
+
+**Rejected, not built.** Waiting only after an election without trusted votes: the sequencers become trusted while they wait, so the next leader would admit.
+
+**Cost: availability.** If all three sequencers restart during an archive outage, as after a power loss, the cluster admits nothing and answers no fresh read until the
+archive is back. Before, fresh transfers kept committing. Current disks and old copies look alike, so no design keeps both promises, and we chose safety.
+`trusted_sequencers` lets an operator vouch for the disks. Peers of the earlier release send no result, so the upgrade needs a reachable archive. `LOG_END` has two more bytes, which they ignore.
+
+**Limit.** A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detectable there. Nor is any without an archive.
+
+**Tests.** In `ArchiveOwnershipTest`: `archiveFaultDoesNotHideLostDisks`, `startOfAllSequencersWaitsForTheArchiveUnlessTheyAreTrusted`, `rollingRestartOfIdleSequencersNeedsNoArchive`.

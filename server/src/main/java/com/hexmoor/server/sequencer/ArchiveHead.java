@@ -1,0 +1,58 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Which log owns an archive, and how far that log had committed. Methods that take an archive block, and throw ArchiveException. */
+public final class ArchiveHead {
+    final List<StateVersion> versions;
+
+    /** The object {@link ArchivedState#KEY}, which only leaders write. It is null if missing or damaged. */
+    final @Nullable ArchivedState leaderState;
+
+    private ArchiveHead(List<StateVersion> versions, @Nullable ArchivedState leaderState) {
+        this.versions = versions;
+        this.leaderState = leaderState;
+    }
+
+    /** Throws if the only record of the owner is damaged, which must not pass for a new archive. */
+    public static ArchiveHead read(Archive archive) {
+        List<StateVersion> versions = StateVersion.listVersions(archive);
+        try {
+            return new ArchiveHead(versions, ArchivedState.readIfPresent(archive, ArchivedState.KEY));
+        } catch (CorruptDataException damage) {
+            if (versions.isEmpty()) {
+                throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, ArchivedState.KEY, damage);
+            }
+            return new ArchiveHead(versions, null);
+        }
+    }
+
+    /** Like {@link #read}, with one listing unless the archive has no versions. */
+    public static ArchiveHead readVersions(Archive archive) {
+        List<StateVersion> versions = StateVersion.listVersions(archive);
+        return versions.isEmpty() ? read(archive) : new ArchiveHead(versions, null);
+    }
+
+    /** Returns the ids of the logs that have written a state, of which a new or emptied archive has none. */
+    public List<Long> listOwners() {
+        return LongStream.concat(
+                        versions.stream().mapToLong(StateVersion::logId),
+                        leaderState == null ? LongStream.empty() : LongStream.of(leaderState.logId()))
+                .distinct()
+                .boxed()
+                .toList();
+    }
+
+    long getPosition() {
+        return Math.max(versions.isEmpty() ? 0 : versions.getLast().position(), getLeaderPosition());
+    }
+
+    long getLeaderPosition() {
+        return leaderState == null ? 0 : leaderState.position();
+    }
+}

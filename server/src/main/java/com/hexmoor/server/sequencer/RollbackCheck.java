@@ -1,0 +1,172 @@
+package com.hexmoor.server.sequencer;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.raft.SegmentLog;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.Archive.StoreState;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.wire.MessageType;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Decides whether the log may lack operations that the archive has. Once all sequencers have restarted, only the archive
+ * tells current disks from old or empty ones. So after each start a sequencer needs the archive's answer, or that of a
+ * peer which has been running since the log passed this check.
+ */
+final class RollbackCheck {
+    private static final long QUERY_INTERVAL_NANOS = 200_000_000;
+
+    /** A sequencer in trusted_sequencers waits this long after its start for the archive. */
+    private static final long OVERRIDE_TIMEOUT_NANOS = 5_000_000_000L;
+
+    private final NodeRuntime runtime;
+    private final SegmentLog log;
+    private final PeerLinks links;
+    private final long restoredPosition;
+    private final long overrideNanos;
+
+    /** Whether a leader has passed the check, and some sequencer has been running at all times since then. */
+    private volatile boolean hasPassed;
+
+    private volatile boolean hasArchiveAnswered;
+    private volatile StoreState storeState = StoreState.PERMANENT;
+    private volatile boolean isStoreMissingOnPeer;
+
+    // The highest that any read has found, so that a later read cannot hide a conflict.
+    private volatile long archivedPosition;
+    private volatile long archivedLeaderPosition;
+
+    // An archivedLeaderPosition above both of these is from no earlier leader of this log, nor from this one.
+    private volatile long positionAtElection;
+    private volatile long lastWrittenPosition;
+
+    private long nextQueryNanos;
+
+    RollbackCheck(NodeRuntime runtime, SegmentLog log) {
+        this.runtime = runtime;
+        this.log = log;
+        links = new PeerLinks(runtime);
+        restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
+        hasPassed = runtime.getArchive() == null;
+        // A log with just the ledgers' creations is not the disk that the operator has vouched for.
+        boolean isOverridden = log.getLastPosition()
+                        > Math.max(
+                                restoredPosition, runtime.getCluster().ledgers().size())
+                && runtime.getCluster()
+                        .settings()
+                        .getTrustedSequencers()
+                        .contains(runtime.getSelf().id());
+        overrideNanos = isOverridden ? runtime.getNanoTime() + OVERRIDE_TIMEOUT_NANOS : Long.MAX_VALUE;
+    }
+
+    /** Must precede a new leader's first entry. */
+    void onElected() {
+        positionAtElection = log.getLastIndex() == 0 ? restoredPosition : log.getLastPosition();
+    }
+
+    /** Must precede the write, which may take effect even if it fails. */
+    void onLeaderUpload(long position) {
+        lastWrittenPosition = position;
+    }
+
+    void markPassed() {
+        hasPassed = true;
+    }
+
+    /** Returns whether this leader must admit nothing, because its log may lack operations that were acknowledged. */
+    boolean mayLogBeLost() {
+        return isAwaitingArchive() || isArchiveAhead();
+    }
+
+    /** Any thread may call it. */
+    boolean isAwaitingArchive() {
+        return !hasPassed && !hasArchiveAnswered && runtime.getNanoTime() < overrideNanos;
+    }
+
+    boolean isArchiveAhead() {
+        return hasLaterLeaderUploaded() || archivedPosition > log.getLastPosition();
+    }
+
+    /** Any thread may call it. */
+    boolean hasLaterLeaderUploaded() {
+        return archivedLeaderPosition > Math.max(positionAtElection, lastWrittenPosition);
+    }
+
+    long getArchivedPosition() {
+        return archivedPosition;
+    }
+
+    StoreState getStoreState() {
+        return storeState;
+    }
+
+    /** A directory that only this machine lacks is a failed mount, and a log that has not passed may be the wrong one. */
+    boolean mayCreateStore() {
+        return hasPassed && storeState == StoreState.MISSING && isStoreMissingOnPeer;
+    }
+
+    /** Reads the head of store with reader, and records it. It blocks, and is for one background thread. */
+    ArchiveHead readHead(Archive store, Function<Archive, ArchiveHead> reader) {
+        storeState = store.getStoreState();
+        if (storeState != StoreState.MISSING) {
+            isStoreMissingOnPeer = false;
+        }
+        ArchiveHead head = reader.apply(store);
+        long position = head.listOwners().isEmpty() ? ArchivedHistory.findLastTailPosition(store) : head.getPosition();
+        archivedPosition = Math.max(archivedPosition, position);
+        archivedLeaderPosition = Math.max(archivedLeaderPosition, head.getLeaderPosition());
+        if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
+            hasArchiveAnswered = true;
+        }
+        return head;
+    }
+
+    /** Only a trusted sequencer calls it, since a peer's result says nothing about a disk that has not caught up. */
+    void queryPeers(long nowNanos) {
+        if ((!hasPassed || storeState == StoreState.MISSING) && nowNanos >= nextQueryNanos) {
+            nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
+            var request = new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(nowNanos);
+            runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                    .filter(node -> node.index() != runtime.getSelf().index())
+                    .forEach(node -> links.getLink(node.index()).send(request));
+        }
+    }
+
+    /** Appends this sequencer's result to a LOG_END message. */
+    ByteWriter encodeResult(ByteWriter message) {
+        return message.writeBoolean(hasPassed).writeBoolean(storeState == StoreState.MISSING);
+    }
+
+    void onLogEnd(ByteReader message) {
+        message.readVarint();
+        message.readVarint();
+        message.readLong();
+        // A peer with link protocol version 2 sends no result.
+        if (message.hasRemaining()) {
+            if (message.readBoolean()) {
+                hasPassed = true;
+            }
+            if (message.readBoolean() && storeState == StoreState.MISSING) {
+                isStoreMissingOnPeer = true;
+            }
+        }
+    }
+
+    void addProblems(List<String> problems) {
+        if (isArchiveAhead()) {
+            problems.add(
+                    "The archive reaches position " + archivedPosition + ", but the log ended at "
+                            + positionAtElection
+                            + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
+        } else if (isAwaitingArchive()) {
+            problems.add(
+                    "After a start of all sequencers, the log admits nothing until the archive has answered, because that"
+                            + " may hold later operations. Restore access to it, or set trusted_sequencers if their disks are certainly current.");
+        }
+    }
+}

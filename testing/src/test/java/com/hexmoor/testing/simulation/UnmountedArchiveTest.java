@@ -1,0 +1,67 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.runtime.Archive.StoreState;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A running cluster cannot tell a volume that is not mounted from a store that was replaced. */
+class UnmountedArchiveTest {
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "checkpoint_interval_millis", "500",
+            "history_segment_bytes", "4096",
+            "history_local_bytes", "1",
+            "id_partition_positions", "512"));
+    private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
+
+    @Test
+    void volumeGetsTheHistoryOfTheTimeInWhichItWasUnmounted() {
+        commitTransfers();
+        Runnable mountVolume = archive.unmountVolume();
+        commitTransfers();
+        mountVolume.run();
+        commitTransfers();
+
+        new ArchiveCheck(cluster.context, new Supervisor(cluster.context))
+                .requireHistories(new FinalAudit(cluster.context, cluster.workload.getAdmin()).readLog());
+        assertThat(cluster.getMachine("sequencer-0").getStatus().warnings()).isEmpty();
+        assertThat(listLocalSegments()).hasSizeLessThan(3);
+    }
+
+    @Test
+    void replacedStoreIsFilledButHoldsNoOnlyCopyUntilItIsConfirmed() {
+        archive.getObjects().clear();
+        archive.setStoreState(StoreState.MISSING);
+        commitTransfers();
+
+        assertThat(archive.getObjects().keySet()).anyMatch(key -> key.endsWith("0000000000000000.segment"));
+        assertThat(listLocalSegments()).anyMatch(path -> path.endsWith("0000000000000000.segment"));
+        assertThat(cluster.getMachine("sequencer-0").getStatus().warnings())
+                .anyMatch(warning -> warning.contains("provisional"));
+
+        archive.setStoreState(StoreState.PERMANENT);
+        cluster.context.getScheduler().runFor(10 * SECOND);
+
+        assertThat(listLocalSegments()).noneMatch(path -> path.endsWith("0000000000000000.segment"));
+    }
+
+    private void commitTransfers() {
+        for (int round = 0; round < 20; round++) {
+            cluster.submitTransfers(50);
+            cluster.requireFinished(5 * SECOND);
+        }
+        cluster.context.getScheduler().runFor(15 * SECOND);
+    }
+
+    private List<String> listLocalSegments() {
+        return cluster.getMachine("ledger-usd-0").getDisk().listPaths().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .toList();
+    }
+}
