@@ -198,7 +198,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     ledgers,
                     isLocal ? LocalCluster.assignFreePorts(nodes, files) : nodes,
                     tokenHash,
-                    createSettings(old.settings(), position, isLocal, files));
+                    createSettings(old, position, isLocal, files));
             ClusterValidator.validate(cluster);
             Archives.prepareStore(cluster, files.directory());
             Archive target = openTarget(cluster, files);
@@ -268,8 +268,8 @@ public final class RestoreCommand implements Callable<Integer> {
         return nodes;
     }
 
-    private Settings createSettings(Settings old, long position, boolean isLocal, ClusterFiles files) {
-        Map<String, String> values = new TreeMap<>(old.values());
+    private Settings createSettings(ClusterConfig old, long position, boolean isLocal, ClusterFiles files) {
+        Map<String, String> values = new TreeMap<>(old.settings().values());
         values.remove("trusted_sequencers");
         if (isLocal && ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory) {
             values.remove("archive_url");
@@ -280,7 +280,12 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "a restore keeps history_segment_bytes, because the archived segments have that size");
         }
+        if (overrides.containsKey("hash_secret")) {
+            throw new IllegalArgumentException(
+                    "a restore keeps hash_secret, because the archived ids are hashed with it");
+        }
         values.putAll(overrides);
+        values.put("hash_secret", old.getHashSecret());
         values.put("restored_position", Long.toString(position));
         return LocalCluster.addDefaultArchive(files, new Settings(values));
     }
