@@ -40,6 +40,9 @@ public final class Decision extends ReadSet {
     int ownFailure;
 
     short knownOutcome;
+    /** Whether knownOutcome has waited for the graph to settle what it can of the operation's checks. */
+    boolean hasAwaitedChecks;
+
     boolean ready;
 
     final int id;
@@ -146,14 +149,24 @@ public final class Decision extends ReadSet {
     /** Returns knownOutcome, which the reads so far must not contradict. */
     int checkKnownOutcome() {
         int outcome = decide();
+        int namedRank = Rank.findFailedRank(knownOutcome);
         boolean contradicted = outcome == Outcome.UNDECIDED
-                ? knownOutcome == Outcome.COMMITTED && failure != NO_FAILURE
+                ? excludesOutcome(failure, namedRank >= 0 && !lacksRead(namedRank), knownOutcome)
                 : outcome != knownOutcome;
         if (contradicted) {
             throw new CorruptDataException("position=%d has outcome=%d elsewhere, but failure=%d here"
                     .formatted(position, knownOutcome, failure));
         }
         return knownOutcome;
+    }
+
+    boolean hasUnsettledCheck() {
+        for (Entry entry = firstEntry; entry != null; entry = entry.nextInDecision) {
+            if (entry.code != Entry.SETTLED) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void addEntry(Entry entry) {
@@ -193,6 +206,7 @@ public final class Decision extends ReadSet {
         withheldRead = LegRead.UNSETTLED;
         clearReads();
         knownOutcome = Outcome.UNDECIDED;
+        hasAwaitedChecks = false;
     }
 
     private boolean hasOwnRead(int rank) {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ public final class DependencyGraph {
     private final OperationLog log = decisions.log;
 
     private final Bounds rescanBounds = new Bounds();
+
+    /** The decisions whose known outcomes wait, within one drain, for their checks to settle. */
+    private final IntArrayList postponedIds = new IntArrayList();
 
     private int[] readyIds = new int[16];
     private int readyCount;
@@ -124,6 +129,9 @@ public final class DependencyGraph {
         if (index == NONE || log.getDecisionId(index) != NONE) {
             return false;
         }
+        if (outcome != Outcome.COMMITTED) {
+            checkRejection(index, outcome);
+        }
         boolean hadEntries = decideLoggedChecks(index, outcome == Outcome.COMMITTED);
         log.removeOperation(index);
         listener.onPassedDecided(position, log.getHistorySlot(index), outcome, hadEntries);
@@ -196,11 +204,16 @@ public final class DependencyGraph {
 
     /** Propagates until nothing more can be settled or decided. */
     public void drain() {
-        do {
-            updateReadyDecisions();
-            pool.resolveDecidedEntries();
-            advanceDirtyQueues();
-        } while (readyCount > 0);
+        propagateChanges();
+        for (int index = 0; index < postponedIds.size(); index++) {
+            Decision decision = decisions.getById(postponedIds.getInt(index));
+            if (decision.position != 0) {
+                decision.hasAwaitedChecks = true;
+                markReady(decision);
+                propagateChanges();
+            }
+        }
+        postponedIds.clear();
         log.compactIfSparse();
     }
 
@@ -299,6 +312,25 @@ public final class DependencyGraph {
         }
     }
 
+    /** Throws if outcome names one of the passed checks of the operation at index. */
+    private void checkRejection(int index, int outcome) {
+        int failedRank = Rank.findFailedRank(outcome);
+        for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
+            if (log.getRank(check) == failedRank) {
+                throw new CorruptDataException("position=%d has outcome=%d elsewhere, but rank=%d passed here"
+                        .formatted(log.getPosition(index), outcome, failedRank));
+            }
+        }
+    }
+
+    private void propagateChanges() {
+        do {
+            updateReadyDecisions();
+            pool.resolveDecidedEntries();
+            advanceDirtyQueues();
+        } while (readyCount > 0);
+    }
+
     private void updateReadyDecisions() {
         for (int index = 0; index < readyCount; index++) {
             update(decisions.getById(readyIds[index]));
@@ -309,10 +341,16 @@ public final class DependencyGraph {
     private void update(Decision decision) {
 
         boolean hasKnownOutcome = decision.knownOutcome != Outcome.UNDECIDED;
-        if (!hasKnownOutcome) {
+        boolean dependsOnChecks = !hasKnownOutcome || Outcome.isFirstUse(decision.knownOutcome);
+        if (dependsOnChecks) {
             settleChecksAtCursors(decision);
         }
         decision.ready = false;
+        if (hasKnownOutcome && dependsOnChecks && !decision.hasAwaitedChecks && decision.hasUnsettledCheck()) {
+            // The other results of this drain may settle the check, which the outcome must then agree with.
+            postponedIds.addInt(decision.id);
+            return;
+        }
         int outcome = hasKnownOutcome ? decision.checkKnownOutcome() : decision.decide();
         boolean committed = outcome == Outcome.COMMITTED;
         Entry firstEntry = decision.firstEntry;
@@ -330,8 +368,7 @@ public final class DependencyGraph {
         }
         if (outcome != Outcome.UNDECIDED) {
             for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-                // Known outcomes come in bulk and wait for nothing here, so their entries are resolved in bulk.
-                if (hasKnownOutcome || !entry.queue.resolveIfBlocked(entry, committed)) {
+                if (!entry.queue.resolveIfBlocked(entry, committed)) {
                     entry.queue.pool.decideEntry(entry, committed);
                 }
             }

@@ -2,6 +2,7 @@ package com.hexmoor.server.graph;
 
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
 
 /** Numbers an operation's checks in the order in which serial execution makes them. */
 public final class Rank {
@@ -18,6 +19,13 @@ public final class Rank {
     public static final int SHAPE = 127;
 
     private Rank() {}
+
+    /** Returns the rank of the leg or condition that outcome names as failed, or -1. */
+    public static int findFailedRank(int outcome) {
+        int legIndex = Outcome.getLegIndex(outcome);
+        int conditionIndex = Outcome.getConditionIndex(outcome);
+        return legIndex >= 0 ? FIRST_LEG + legIndex : conditionIndex >= 0 ? FIRST_CONDITION + conditionIndex : -1;
+    }
 
     /** Returns the ranks below 64, as a bit set, of the id checks and legs whose indexes are in the given bit sets. */
     public static long getLowMask(int participants, long legs) {

@@ -47,6 +47,20 @@ public class ReadSet {
         return failedRank < Rank.EXPIRY || failedRank < firstPendingRank ? toOutcome(failure) : Outcome.UNDECIDED;
     }
 
+    /**
+     * Returns whether an incomplete set of reads, whose first failure is failure, excludes outcome.
+     *
+     * @param hasNamedRead whether the set has the read of the leg or condition that outcome names
+     */
+    public static boolean excludesOutcome(int failure, boolean hasNamedRead, int outcome) {
+        if (outcome == Outcome.COMMITTED) {
+            return failure != NO_FAILURE;
+        }
+        return hasNamedRead
+                ? toOutcome(failure) != outcome
+                : failure >> Outcome.CODE_BITS < Rank.findFailedRank(outcome);
+    }
+
     public int decide() {
         return decide(pendingLow, pendingHigh, failure);
     }

@@ -11,6 +11,7 @@ import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.SectionWriter;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,6 +118,7 @@ final class FeedServer {
         SectionWriter.decodeSections(message, (kind, ledger, body) -> {
             ReplicaPeer replica = peers.getOrAttachReplica(node, ledger);
             switch (kind) {
+                case FeedProtocol.PUBLICATION_NUMBER -> replica.setPublicationNumber(body.readVarint());
                 case FeedProtocol.PUBLISH -> onPublication(replica, Publication.decode(ledger, body), nowNanos);
                 case FeedProtocol.BALANCES -> ResultStream.decode(body, balances);
                 case FeedProtocol.REPORT ->
@@ -166,7 +168,22 @@ final class FeedServer {
     }
 
     private void onPublication(ReplicaPeer replica, Publication publication, long nowNanos) {
+        boolean continuesAcrossGap =
+                replica.hasPublicationGap && publication.chainMode() == Publication.ChainMode.CONTINUE;
+        replica.hasPublicationGap = false;
         if (!replica.publishing) {
+            return;
+        }
+        if (continuesAcrossGap) {
+            context.runtime()
+                    .log(
+                            Level.WARNING,
+                            "publication_gap",
+                            "peer",
+                            replica.node.config.id(),
+                            "ledger_index",
+                            replica.ledger);
+            peers.setPublishing(replica, true);
             return;
         }
         replica.recordExecution(publication.position(), context.stages(), nowNanos);

@@ -137,7 +137,7 @@ final class LedgerPeers {
         }
         replica.resetPublication(publishing);
         feeds.updateMembership(replica);
-        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing);
+        replica.addSection(FeedProtocol.SET_PUBLISHING).writeBoolean(publishing).writeBoolean(true);
     }
 
     void restartPublications() {

@@ -48,6 +48,10 @@ final class ReplicaPeer {
 
     /** Whether a publication has restarted since publishing was turned on. */
     boolean hasRestarted;
+    /** 0 before the first, and for a replica of a release that sends no numbers. */
+    private long publicationNumber;
+    /** Whether the last number did not follow its predecessor. */
+    boolean hasPublicationGap;
 
     /** The executed position of the last publication that was applied. */
     long publishedPosition;
@@ -140,6 +144,11 @@ final class ReplicaPeer {
             SentSlice sent = unansweredSlices.remove();
             stages.onExecuted(nowNanos - sent.sentNanos, Math.ceilDiv(sent.byteCount, TYPICAL_ITEM_BYTES));
         }
+    }
+
+    void setPublicationNumber(long newNumber) {
+        hasPublicationGap = publicationNumber != 0 && newNumber != publicationNumber + 1;
+        publicationNumber = newNumber;
     }
 
     void resetPublication(boolean isPublishing) {

@@ -20,11 +20,25 @@ import org.jspecify.annotations.Nullable;
 final class FeedClient {
     private static final long RESUBSCRIBE_INTERVAL_NANOS = 100_000_000;
 
+    private static final class Subscriber {
+        final RelayConnection relay;
+        final boolean checksNumbers;
+        /** Whether it lacks the publication that the next one would continue. It then gets none before a restart. */
+        boolean awaitsRestart = true;
+
+        Subscriber(RelayConnection relay, boolean checksNumbers) {
+            this.relay = relay;
+            this.checksNumbers = checksNumbers;
+        }
+    }
+
     private final int ledger;
     private final long maxInboxBytes;
-    private final List<RelayConnection> subscribers = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
+    /** Counts the publications, sent or not. A new engine skips a number. */
+    private long publicationNumber;
 
     private @Nullable RelayConnection source;
     private int subscriptionNumber;
@@ -52,14 +66,16 @@ final class FeedClient {
     void reset() {
         unsubscribe();
         restartsPublication = true;
+        publicationNumber++;
+        subscribers.forEach(subscriber -> subscriber.awaitsRestart = true);
     }
 
     /** Handles one section of a message from relay. replica is null while it loads, and has no subscription then. */
     void onSection(@Nullable Replica replica, RelayConnection relay, int kind, ByteReader message, long nowNanos) {
         if (kind == FeedProtocol.SET_PUBLISHING) {
-            subscribers.remove(relay);
+            subscribers.removeIf(subscriber -> subscriber.relay == relay);
             if (message.readBoolean()) {
-                subscribers.add(relay);
+                subscribers.add(new Subscriber(relay, message.hasRemaining() && message.readBoolean()));
                 restartsPublication = true;
             }
         } else if (replica != null) {
@@ -164,15 +180,17 @@ final class FeedClient {
 
     void publish(Replica replica) {
         LedgerEngine engine = replica.engine;
-        for (RelayConnection relay : subscribers) {
+        for (Subscriber subscriber : subscribers) {
+            RelayConnection relay = subscriber.relay;
             // A relay that is merely overloaded still has the reads, and a republication would add to its load.
             restartsPublication |= replica.repair.needsRepublication(relay.evictedPosition)
                     && engine.getDecidedPosition() < relay.evictedPosition;
         }
-        subscribers.removeIf(relay -> !relay.isAttached(ledger));
+        subscribers.removeIf(subscriber -> !subscriber.relay.isAttached(ledger));
 
         // A restart repeats the whole backlog, so it waits until the last one has left the queue of some relay.
-        boolean restarts = restartsPublication && !subscribers.stream().allMatch(RelayConnection::isCongested);
+        boolean restarts =
+                restartsPublication && !subscribers.stream().allMatch(subscriber -> subscriber.relay.isCongested());
         if (restarts) {
             restartsPublication = false;
             engine.restartPublication();
@@ -180,10 +198,7 @@ final class FeedClient {
         }
         ResultStream results = engine.collectPublication(!subscribers.isEmpty());
         if (restarts || !results.isEmpty()) {
-            Publication.ChainMode mode = restarts ? Publication.ChainMode.RESTART : Publication.ChainMode.CONTINUE;
-            for (RelayConnection relay : subscribers) {
-                Publication.encode(relay.output, ledger, engine.getCursor().position(), mode, results);
-            }
+            sendPublication(engine.getCursor().position(), restarts, results);
         }
         results.clear();
         balanceAnswers.keySet().removeIf(relay -> !relay.isAttached(ledger));
@@ -197,6 +212,24 @@ final class FeedClient {
                 answers.clear();
             }
         });
+    }
+
+    private void sendPublication(long position, boolean restarts, ResultStream results) {
+        publicationNumber++;
+        Publication.ChainMode mode = restarts ? Publication.ChainMode.RESTART : Publication.ChainMode.CONTINUE;
+        for (Subscriber subscriber : subscribers) {
+            subscriber.awaitsRestart &= !restarts;
+            if (subscriber.awaitsRestart) {
+                continue;
+            }
+            if (subscriber.checksNumbers) {
+                subscriber
+                        .relay
+                        .addSection(FeedProtocol.PUBLICATION_NUMBER, ledger)
+                        .writeVarint(publicationNumber);
+            }
+            Publication.encode(subscriber.relay.output, ledger, position, mode, results);
+        }
     }
 
     private void unsubscribe() {

@@ -26,7 +26,10 @@ public final class FeedProtocol {
     public static final int SUBSCRIBED = 4;
     /** Feed: varint subscription number, then a byte that says whether the log contradicts the cursor. */
     public static final int SUBSCRIPTION_ENDED = 5;
-    /** Feed: a byte that says whether the replica is to publish to this relay. Root to leaf: all restart. */
+    /**
+     * Feed: a byte that says whether the replica is to publish to this relay, and an optional one that requests {@link
+     * #PUBLICATION_NUMBER}. Root to leaf: all restart.
+     */
     public static final int SET_PUBLISHING = 6;
     /** Feed: varint position at which two other replicas agree on a state hash that differs from this one's. */
     public static final int DIVERGED = 7;
@@ -44,6 +47,8 @@ public final class FeedProtocol {
 
     /** Publication: no body. The relay forgets the replica, which any other section attaches. */
     public static final int DETACH = 16;
+    /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
+    public static final int PUBLICATION_NUMBER = 17;
 
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 

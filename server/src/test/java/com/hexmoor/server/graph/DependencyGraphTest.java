@@ -208,6 +208,50 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
     }
 
+    @Test
+    void commitIsRefusedIfAnOutcomeOfTheSameDrainFailsItsCheck() {
+        startAccount(Scheduling.DEFERRED, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        graph.addOutcome(graph.findDecision(1), Outcome.COMMITTED);
+        graph.addOutcome(graph.findDecision(2), Outcome.COMMITTED);
+
+        assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
+        assertThat(outcomes).containsOnlyKeys(1L);
+    }
+
+    @Test
+    void rejectionIsRefusedIfADecisionOfTheSameDrainPassesItsCheck() {
+        startAccount(Scheduling.DEFERRED, 100);
+        addTransfer(1, -60);
+        addTransfer(2, -60);
+        addTransfer(3, -40);
+        passRemoteLegs(2);
+        graph.addOutcome(graph.findDecision(1), Outcome.COMMITTED);
+        graph.addOutcome(graph.findDecision(3), OWN_FAILURE);
+
+        assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
+        assertThat(outcomes).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    void rejectionAtALaterLegThanTheOwnFailureIsRefused() {
+        startAccount(Scheduling.DEFERRED, 0);
+        addTransfer(1, -1);
+        graph.addOutcome(graph.findDecision(1), Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 2));
+
+        assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void rejectionAtALegOfAPassedOperationIsRefused() {
+        startAccount(Scheduling.DEFERRED, 0);
+        graph.addPassedOperation(1, 0, 0, 0, 0, 0);
+        graph.addPassedCheck(OWN_RANK, 0, 0);
+
+        assertThatThrownBy(() -> graph.decidePassedOperation(1, OWN_FAILURE)).isInstanceOf(CorruptDataException.class);
+    }
+
     @ParameterizedTest
     @EnumSource(Scheduling.class)
     void anyArrivalOrderGivesTheSerialOutcomes(Scheduling scheduling) {

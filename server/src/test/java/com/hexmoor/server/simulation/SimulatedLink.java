@@ -58,7 +58,8 @@ final class SimulatedLink implements Link {
 
     @Override
     public long getQueuedBytes() {
-        return Math.max(0, inFlightBytes - network.getSocketBufferBytes());
+        return Math.max(0, inFlightBytes - network.getSocketBufferBytes())
+                + network.getRouteBacklogBytes(owner.getAddress(), peer);
     }
 
     @Override

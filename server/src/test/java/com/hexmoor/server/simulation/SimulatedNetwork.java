@@ -4,7 +4,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -15,9 +17,13 @@ public final class SimulatedNetwork {
     private static final long KEEPALIVE_INTERVAL_NANOS = 500 * Scheduler.MILLISECOND;
     private static final long SILENCE_TIMEOUT_NANOS = 3 * Scheduler.SECOND;
 
+    private record Route(int source, int target) {}
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final List<SimulatedLink> links = new ArrayList<>();
+    private final Map<Route, Long> routeDelayNanos = new HashMap<>();
+    private final Map<Route, Long> routeBacklogBytes = new HashMap<>();
     private int[][] blockCounts = {};
     private long[] extraLatencyNanos = {};
     private long meanLatencyNanos = 200 * Scheduler.MICROSECOND;
@@ -47,6 +53,19 @@ public final class SimulatedNetwork {
     /** Adds a mean delay to everything that address sends or receives. */
     public void setExtraLatencyNanos(int address, long latencyNanos) {
         extraLatencyNanos[address + 1] = latencyNanos;
+    }
+
+    /** Adds a constant delay to what source sends to target, as a standing queue does. */
+    public void setRouteDelayNanos(int source, int target, long delayNanos) {
+        routeDelayNanos.put(new Route(source, target), delayNanos);
+    }
+
+    /**
+     * Adds backlogBytes to {@link Link#getQueuedBytes} of the links from source to target. Simulated traffic alone is too
+     * small to reach the senders' queue limits.
+     */
+    public void setRouteBacklogBytes(int source, int target, long backlogBytes) {
+        routeBacklogBytes.put(new Route(source, target), backlogBytes);
     }
 
     /** Sets how many bytes may be in flight before {@link Link#getQueuedBytes} counts them. */
@@ -148,7 +167,13 @@ public final class SimulatedNetwork {
 
     long drawLatency(int source, int target) {
         long meanNanos = meanLatencyNanos + extraLatencyNanos[source + 1] + extraLatencyNanos[target + 1];
-        return meanNanos / 2 + scheduler.drawDelay(meanNanos / 2);
+        return meanNanos / 2
+                + scheduler.drawDelay(meanNanos / 2)
+                + routeDelayNanos.getOrDefault(new Route(source, target), 0L);
+    }
+
+    long getRouteBacklogBytes(int source, int target) {
+        return routeBacklogBytes.getOrDefault(new Route(source, target), 0L);
     }
 
     long getSocketBufferBytes() {

@@ -30,6 +30,7 @@ final class Simulation {
     private final Reconfiguration reconfiguration;
     private final RandomChoices archiveRandom;
     private final ArchiveFaults archiveFaults;
+    private final CongestionFaults congestion;
 
     /** forcedScenario and settingOverrides replace what the seed draws. */
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
@@ -45,6 +46,7 @@ final class Simulation {
         supervisor = new Supervisor(context);
         workload = new Workload(context, new IdGenerator(seed)::createId);
         archiveFaults = new ArchiveFaults(context, archiveRandom);
+        congestion = new CongestionFaults(context, workload, seed);
         tokenCheck = new TokenCheck(context, workload.getAdmin());
         reconfiguration = new Reconfiguration(context, workload, seed);
     }
@@ -66,6 +68,7 @@ final class Simulation {
             supervisor.restoreAll();
             reconfiguration.requireFinished();
             requireFinished("a healed cluster finishes every operation");
+            congestion.runPublisherChangesIfDrawn();
             // The cluster must also take new work, on state that went through recovery.
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
             requireFinished("a healed cluster takes new operations");
@@ -85,6 +88,7 @@ final class Simulation {
             // A needless rebuild is reported first, because it is the likely cause of any later failure.
             supervisor.checkRebuilds();
         }
+        congestion.requireUnbrokenPublications();
         collectStatistics();
     }
 
@@ -115,6 +119,7 @@ final class Simulation {
             faults.scheduleFaults(trafficNanos);
             reconfiguration.scheduleChanges(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
+            congestion.scheduleFaults(trafficNanos);
             scheduler.runFor(trafficNanos);
             faults.healFaults();
             archiveFaults.healFaults();

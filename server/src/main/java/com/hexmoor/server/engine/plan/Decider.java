@@ -47,7 +47,9 @@ public final class Decider {
         }
         if (complete
                 ? outcome != known
-                : Outcome.isDuplicate(known) || (known == Outcome.COMMITTED && failure != Decision.NO_FAILURE)) {
+                : Outcome.isDuplicate(known)
+                        || Decision.excludesOutcome(
+                                failure, hasSettledRead(plan, operation, Rank.findFailedRank(known)), known)) {
             throw new CorruptDataException("position=%d has outcome=%d in a history, but failure=%d here"
                     .formatted(plan.getPosition(operation), known, failure));
         }
@@ -57,6 +59,15 @@ public final class Decider {
     /** Returns whether an evaluated operation is certain to be rejected. */
     static boolean isRejected(Plan plan, int operation) {
         return plan.isKnownRejected(operation) || findFailure(plan, operation) != Decision.NO_FAILURE;
+    }
+
+    private static boolean hasSettledRead(Plan plan, int operation, int rank) {
+        for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+            if (plan.checks.getRank(check) == rank) {
+                return plan.checks.reads[check] != LegRead.UNSETTLED;
+            }
+        }
+        return false;
     }
 
     private static int findFailure(Plan plan, int operation) {
