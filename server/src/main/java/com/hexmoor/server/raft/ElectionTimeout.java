@@ -4,7 +4,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 
 /**
  * The election timeout. It is short, so that a paused leader is replaced quickly. Each new term lengthens it by half
- * and quiet time shortens it again, so that an overloaded machine does not keep deposing live leaders.
+ * and time with a leader shortens it again, so that an overloaded machine does not keep deposing live leaders.
  */
 final class ElectionTimeout {
     private static final long MAX_TIMEOUT_NANOS = 2_000_000_000;
@@ -16,7 +16,7 @@ final class ElectionTimeout {
     private final NodeRuntime runtime;
     private final long baseNanos;
     private long peakNanos;
-    private long peakTimeNanos;
+    private long decayStartNanos;
 
     ElectionTimeout(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -24,7 +24,7 @@ final class ElectionTimeout {
     }
 
     long getNanos() {
-        return Math.max(baseNanos, peakNanos - (runtime.getNanoTime() - peakTimeNanos) / DECAY_DIVISOR);
+        return Math.max(baseNanos, peakNanos - Math.max(0, runtime.getNanoTime() - decayStartNanos) / DECAY_DIVISOR);
     }
 
     long getHeartbeatIntervalNanos() {
@@ -39,6 +39,11 @@ final class ElectionTimeout {
 
     void lengthen() {
         peakNanos = Math.min(MAX_TIMEOUT_NANOS, getNanos() * 3 / 2);
-        peakTimeNanos = runtime.getNanoTime();
+        decayStartNanos = Long.MAX_VALUE;
+    }
+
+    /** Reports that the term has a leader. A decay during slow elections would undo each lengthening. */
+    void startDecay() {
+        decayStartNanos = Math.min(decayStartNanos, runtime.getNanoTime());
     }
 }

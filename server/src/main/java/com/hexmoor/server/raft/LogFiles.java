@@ -1,7 +1,9 @@
 package com.hexmoor.server.raft;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,16 @@ final class LogFiles {
 
     private static final int PREALLOCATION_STEP_BYTES = 1 << 20;
 
+    private static final int PAGE_BYTES = 4096;
+
+    /**
+     * What a segment file holds.
+     *
+     * @param header null if it is damaged
+     * @param entries the intact ones at the start; none if they or the header belong to another segment
+     */
+    record SegmentContent(@Nullable FileHeader header, List<LogEntry> entries, boolean hasCommitMarker) {}
+
     private final Disk disk;
     private final UUID clusterId;
     private final DiskFile termFile;
@@ -33,8 +45,9 @@ final class LogFiles {
 
     /** Returns the stored term, or 0, and makes durable what an earlier process left unsynced. */
     long recoverTerm() {
-        long first = FileHeader.read(termFile, 0, clusterId, TERM_PATH);
-        long second = FileHeader.read(termFile, TERM_SLOT_BYTES, clusterId, TERM_PATH);
+        byte[] bytes = readFile(termFile);
+        long first = decodeTerm(bytes, 0);
+        long second = decodeTerm(bytes, TERM_SLOT_BYTES);
         nextTermSlot = first > second ? 1 : 0;
         termFile.sync();
         disk.syncDirectory(DIRECTORY);
@@ -42,7 +55,8 @@ final class LogFiles {
     }
 
     void saveTerm(long term) {
-        FileHeader.write(termFile, (long) nextTermSlot * TERM_SLOT_BYTES, clusterId, term);
+        new FileHeader(FileHeader.FIRST_VERSION, term)
+                .write(termFile, (long) nextTermSlot * TERM_SLOT_BYTES, clusterId);
         termFile.sync();
         nextTermSlot ^= 1;
     }
@@ -60,14 +74,36 @@ final class LogFiles {
         return disk.open(getPath(SEGMENT_PREFIX, firstIndex));
     }
 
-    /** Returns the intact entries at the start of a segment file; none if its header or first entry is not. */
-    List<LogEntry> readSegment(DiskFile file, long firstIndex) {
-        if (FileHeader.read(file, 0, clusterId, getPath(SEGMENT_PREFIX, firstIndex)) != firstIndex) {
-            return List.of();
+    SegmentContent readSegment(DiskFile file, long firstIndex) {
+        String path = getPath(SEGMENT_PREFIX, firstIndex);
+        byte[] bytes = readFile(file);
+        FileHeader header = FileHeader.decode(bytes, 0, clusterId, path);
+        List<LogEntry> entries = LogEntry.parseRun(bytes, FileHeader.BYTE_COUNT, bytes.length);
+        if ((header != null && header.value() != firstIndex)
+                || entries.isEmpty()
+                || entries.getFirst().getIndex() != firstIndex) {
+            return new SegmentContent(header, List.of(), false);
         }
-        var bytes = new byte[Math.toIntExact(file.getSize())];
-        List<LogEntry> entries = LogEntry.parseRun(bytes, FileHeader.BYTE_COUNT, file.read(0, bytes, 0, bytes.length));
-        return entries.isEmpty() || entries.getFirst().getIndex() != firstIndex ? List.of() : entries;
+        LogEntry last = entries.getLast();
+        boolean hasCommitMarker = last.getType() == LogEntry.SEGMENT_END
+                && createCommitMarker(firstIndex, last.getChecksum())
+                        .isStoredAt(bytes, last.offset + last.length, clusterId);
+        return new SegmentContent(header, entries, hasCommitMarker);
+    }
+
+    void clearUnreadablePages(Segment segment) {
+        var _ = readFile(segment.getFile());
+    }
+
+    /** Makes the file of segment durable, and returns whether the disk has its header and its first entryCount entries. */
+    boolean verifySegment(Segment segment, int entryCount, int lastChecksum) {
+        sync();
+        DiskFile file = segment.getFile();
+        file.evict(0, file.getSize());
+        SegmentContent content = readSegment(file, segment.getFirstIndex());
+        return content.header != null
+                && content.entries.size() >= entryCount
+                && content.entries.get(entryCount - 1).getChecksum() == lastChecksum;
     }
 
     /** Creates the file of segment, from a spare if there is one. Earlier files are synced first. */
@@ -78,7 +114,18 @@ final class LogFiles {
         }
         segment.setFile(openSegment(segment.getFirstIndex()));
         isDirectoryUnsynced = true;
-        FileHeader.write(selectFile(segment), 0, clusterId, segment.getFirstIndex());
+        writeHeader(segment);
+    }
+
+    void writeHeader(Segment segment) {
+        new FileHeader(FileHeader.COMMIT_MARKER_VERSION, segment.getFirstIndex())
+                .write(selectFile(segment), 0, clusterId);
+    }
+
+    /** Records durably, after the entry that ends at endOffset with lastChecksum, that all of segment is committed. */
+    void writeCommitMarker(Segment segment, int endOffset, int lastChecksum) {
+        createCommitMarker(segment.getFirstIndex(), lastChecksum).write(segment.getFile(), endOffset, clusterId);
+        segment.getFile().sync();
     }
 
     void write(Segment segment, int fileOffset, byte[] bytes, int offset, int length) {
@@ -124,6 +171,41 @@ final class LogFiles {
 
     long getFreeBytes() {
         return disk.getFreeBytes();
+    }
+
+    private long decodeTerm(byte[] bytes, int offset) {
+        FileHeader slot = FileHeader.decode(bytes, offset, clusterId, TERM_PATH);
+        return slot == null ? -1 : slot.value();
+    }
+
+    /** The value binds the marker to the entries, since a recycled file can still hold that of an earlier segment. */
+    private static FileHeader createCommitMarker(long firstIndex, int lastChecksum) {
+        return new FileHeader(
+                FileHeader.COMMIT_MARKER_VERSION, (firstIndex << Integer.SIZE) | Integer.toUnsignedLong(lastChecksum));
+    }
+
+    /** Overwrites each unreadable page with zeros, because a later write of a part of it would have to read it. */
+    private static byte[] readFile(DiskFile file) {
+        var bytes = new byte[Math.toIntExact(file.getSize())];
+        if (!tryRead(file, 0, bytes, 0, bytes.length)) {
+            for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
+                int length = Math.min(PAGE_BYTES, bytes.length - offset);
+                if (!tryRead(file, offset, bytes, offset, length)) {
+                    Arrays.fill(bytes, offset, offset + length, (byte) 0);
+                    file.write(offset, bytes, offset, length);
+                }
+            }
+        }
+        return bytes;
+    }
+
+    /** Returns false if the range is unreadable or the file ends within it. */
+    static boolean tryRead(DiskFile file, int fileOffset, byte[] target, int offset, int length) {
+        try {
+            return file.read(fileOffset, target, offset, length) == length;
+        } catch (CorruptDataException unreadable) {
+            return false;
+        }
     }
 
     private DiskFile selectFile(Segment segment) {

@@ -5,6 +5,8 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Applies the log's changes to its files, in order and off the node thread. One group is in flight at a time and ends
@@ -103,16 +105,46 @@ final class LogWriter {
     }
 
     void append(Segment segment, int fileOffset, LogEntry entry) {
-        pendingOperations.add(() -> files.write(segment, fileOffset, entry.bytes, entry.offset, entry.length));
+        writeEntry(segment, fileOffset, entry);
         appendedIndex = entry.getIndex();
         appendedBytes += entry.length;
     }
 
-    /** Writes byteCount bytes of entries, adjacent in one array from firstEntry on, at the start of segment. */
-    void rewrite(Segment segment, LogEntry firstEntry, int byteCount, Runnable onDurable) {
-        pendingOperations.add(
-                () -> files.write(segment, FileHeader.BYTE_COUNT, firstEntry.bytes, firstEntry.offset, byteCount));
-        pendingCallbacks.add(onDurable);
+    /** Adds the commit marker to a sealed segment, before any later operation can create a gap after it. */
+    void markCommitted(Segment segment) {
+        int endOffset = segment.getByteCount();
+        int lastChecksum = segment.getLastChecksum();
+        segment.hasCommitMarker = true;
+        pendingOperations.add(() -> files.writeCommitMarker(segment, endOffset, lastChecksum));
+    }
+
+    /**
+     * Writes the file of segment again from prefix, which are its first entries and adjacent in one array, and from its
+     * cached entries. onVerified receives whether the whole segment was then read back.
+     */
+    void rewrite(Segment segment, List<LogEntry> prefix, Consumer<Boolean> onVerified) {
+        LogEntry first = prefix.getFirst();
+        long nextIndex = prefix.getLast().getIndex() + 1;
+        int byteCount = segment.getOffset(nextIndex) - FileHeader.BYTE_COUNT;
+        pendingOperations.add(() -> {
+            files.clearUnreadablePages(segment);
+            files.writeHeader(segment);
+            files.write(segment, FileHeader.BYTE_COUNT, first.bytes, first.offset, byteCount);
+        });
+        for (long index = nextIndex; index <= segment.getLastIndex(); index++) {
+            LogEntry entry = segment.findCachedEntry(index);
+            if (entry != null) {
+                writeEntry(segment, segment.getOffset(index), entry);
+            }
+        }
+        if (segment.hasCommitMarker) {
+            markCommitted(segment);
+        }
+        int entryCount = segment.getEntryCount();
+        int lastChecksum = segment.getLastChecksum();
+        var isIntact = new AtomicBoolean();
+        pendingOperations.add(() -> isIntact.set(files.verifySegment(segment, entryCount, lastChecksum)));
+        pendingCallbacks.add(() -> onVerified.accept(isIntact.get()));
     }
 
     /** Records that the entries after index are void. Their bytes stay until the next append overwrites them. */
@@ -170,6 +202,10 @@ final class LogWriter {
                     }
                     callbacks.forEach(Runnable::run);
                 });
+    }
+
+    private void writeEntry(Segment segment, int fileOffset, LogEntry entry) {
+        pendingOperations.add(() -> files.write(segment, fileOffset, entry.bytes, entry.offset, entry.length));
     }
 
     private void maintainSpares(long nowNanos) {

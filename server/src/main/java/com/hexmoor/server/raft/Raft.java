@@ -149,7 +149,7 @@ public final class Raft {
         repair.setNeededGaps(gaps);
     }
 
-    /** Returns whether every needed gap is filled, or was requested from every peer without success. */
+    /** Returns whether every needed gap is filled, or every peer has answered that it cannot fill it. */
     public boolean isRepairSettled() {
         return repair.isSettled();
     }
@@ -193,6 +193,7 @@ public final class Raft {
             // The votes prove that this log has every committed entry.
             restartRule.onCaughtUp();
             leader = new Leader(state, readQueue);
+            state.timeout.startDecay();
             state.runtime.log(Level.INFO, "leader_elected", "term", getTerm(), "last_index", log.getLastIndex());
         }
         if (follower != null) {
@@ -286,6 +287,7 @@ public final class Raft {
         }
         if (follower == null) {
             follower = new Follower(state, restartRule, link, append.lastIndex());
+            state.timeout.startDecay();
         }
         election.postpone();
         follower.onAppend(link, append);

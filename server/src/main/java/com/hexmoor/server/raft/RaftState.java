@@ -83,7 +83,11 @@ final class RaftState {
     void commitThrough(long index) {
         while (commitIndex < index) {
             commitIndex = log.skipGap(commitIndex + 1);
-            stateMachine.applyEntry(log.getUnappliedEntry(commitIndex));
+            LogEntry entry = log.getUnappliedEntry(commitIndex);
+            if (entry.getType() == LogEntry.SEGMENT_END) {
+                log.markCommitted(commitIndex);
+            }
+            stateMachine.applyEntry(entry);
         }
     }
 

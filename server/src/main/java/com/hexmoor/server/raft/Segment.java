@@ -29,6 +29,9 @@ public final class Segment {
     /** Whether a read has failed its checksum since the last repair. */
     boolean isDamaged;
 
+    /** Whether the file has a commit marker, or the write queue will add one. */
+    boolean hasCommitMarker;
+
     /** The log and each running read hold one reference; the last one closes the file. */
     private int referenceCount = 1;
 
@@ -123,8 +126,13 @@ public final class Segment {
         return checksums.getInt(getSlot(index));
     }
 
-    int getPreviousChecksum() {
-        return previousChecksum;
+    int getLastChecksum() {
+        return getChecksum(getLastIndex());
+    }
+
+    /** Returns whether the checksum chain continues from the last entry of previous to the first of this segment. */
+    boolean isSuccessorOf(Segment previous) {
+        return firstIndex == previous.getLastIndex() + 1 && previousChecksum == previous.getLastChecksum();
     }
 
     long getCommitIndexAtStart() {

@@ -160,8 +160,8 @@ public final class SegmentLog {
         queue.<Optional<T>>compute(
                 () -> {
                     var bytes = new byte[byteCount];
-                    int readCount = segment.getFile().read(fileOffset, bytes, 0, byteCount);
-                    List<LogEntry> entries = LogEntry.parseRun(bytes, 0, readCount);
+                    boolean isRead = LogFiles.tryRead(segment.getFile(), fileOffset, bytes, 0, byteCount);
+                    List<LogEntry> entries = isRead ? LogEntry.parseRun(bytes, 0, byteCount) : List.of();
                     boolean isIntact = entries.size() == lastIndex - fromIndex + 1
                             && entries.getLast().getChecksum() == lastChecksum;
                     return isIntact ? Optional.of(transform.apply(entries)) : Optional.empty();
@@ -201,7 +201,7 @@ public final class SegmentLog {
 
     int getLastChecksum() {
         Segment last = findLastSegment();
-        return last == null ? 0 : last.getChecksum(last.getLastIndex());
+        return last == null ? 0 : last.getLastChecksum();
     }
 
     /** Returns the term at index, or UNKNOWN_TERM if index is not retained. */
@@ -239,6 +239,9 @@ public final class SegmentLog {
             if (segment != null && isOpen) {
                 truncateAfter(segment.getFirstIndex() - 1);
             }
+            if (entry.getIndex() > getLastIndex() + 1) {
+                segments.keySet().forEach(this::markCommitted);
+            }
             segment = new Segment(entry);
             segments.put(entry.getIndex(), segment);
             writer.createSegment(segment);
@@ -246,6 +249,14 @@ public final class SegmentLog {
         writer.append(segment, segment.getByteCount(), entry);
         segment.add(entry);
         cacheEntry(entry);
+    }
+
+    /** Records that the sealed segment with index is committed to its end. */
+    void markCommitted(long index) {
+        Segment segment = getSegment(index);
+        if (!segment.hasCommitMarker) {
+            writer.markCommitted(segment);
+        }
     }
 
     void truncateAfter(long index) {

@@ -7,9 +7,11 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +28,25 @@ final class SegmentRepair {
     private static final long RETRY_INTERVAL_NANOS = 250_000_000;
     private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
 
+    /** A copy that does not fit on the disk is not worth fetching often. */
+    private static final long LOW_DISK_RETRY_INTERVAL_NANOS = 5_000_000_000L;
+
+    private record Request(Raft.IndexRange range, int peer) {}
+
     private final RaftState state;
     private final SegmentLog log;
     private final BackgroundQueue readQueue;
     private final PeerLinks links;
+
+    /** The requests for needed gaps to which the peer has answered that it has no segment there. */
+    private final Set<Request> unavailableRequests = new HashSet<>();
+
+    private @Nullable Request lastRequest;
     private List<Raft.IndexRange> neededGaps = List.of();
     private @Nullable Link requestLink;
     private boolean isWriting;
     private long nextRequestNanos;
     private int attemptCount;
-    private int remainingAttemptCount;
 
     SegmentRepair(RaftState state, BackgroundQueue readQueue) {
         this.state = state;
@@ -47,14 +58,14 @@ final class SegmentRepair {
     void setNeededGaps(List<Raft.IndexRange> gaps) {
         if (!gaps.equals(neededGaps)) {
             neededGaps = gaps;
-            remainingAttemptCount = gaps.size() * state.peers.size();
+            unavailableRequests.removeIf(request -> !gaps.contains(request.range));
             nextRequestNanos = requestLink == null ? 0 : nextRequestNanos;
         }
     }
 
-    /** Returns whether every needed gap is filled, or was requested from every peer without success. */
+    /** Returns whether every needed gap is filled, or every peer has answered that it cannot fill it. */
     boolean isSettled() {
-        return remainingAttemptCount == 0 && requestLink == null && !isWriting;
+        return unavailableRequests.size() == neededGaps.size() * state.peers.size() && !isWriting;
     }
 
     List<Raft.IndexRange> findDamagedSegments() {
@@ -74,23 +85,20 @@ final class SegmentRepair {
             requestLink = null;
         }
         nextRequestNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        var ranges = new ArrayList<>(findDamagedSegments());
-        ranges.addAll(neededGaps);
-        if (ranges.isEmpty() || log.getDiskSpace() != DiskSpace.SUFFICIENT) {
-            remainingAttemptCount = 0;
+        List<Request> requests = listRequests();
+        if (requests.isEmpty() || log.getDiskSpace() == DiskSpace.EXHAUSTED) {
             return;
         }
-        remainingAttemptCount = Math.max(0, remainingAttemptCount - 1);
-        int peerCount = state.peers.size();
-        attemptCount = (attemptCount + 1) % (peerCount * ranges.size());
-        Raft.IndexRange range = ranges.get(attemptCount / peerCount);
-        Link link = links.getLink(state.peers.get(attemptCount % peerCount));
+        attemptCount = (attemptCount + 1) % requests.size();
+        Request request = requests.get(attemptCount);
+        Link link = links.getLink(request.peer);
         if (link.isOpen()) {
             link.send(new ByteWriter()
                     .writeByte(FETCH_SEGMENT)
-                    .writeVarint(range.fromIndex())
-                    .writeVarint(range.toIndex()));
+                    .writeVarint(request.range.fromIndex())
+                    .writeVarint(request.range.toIndex()));
             requestLink = link;
+            lastRequest = request;
             nextRequestNanos = nowNanos + REPLY_TIMEOUT_NANOS;
         }
     }
@@ -116,9 +124,12 @@ final class SegmentRepair {
             return;
         }
         requestLink = null;
-        nextRequestNanos = state.runtime.getNanoTime() + (remainingAttemptCount > 0 ? 0 : RETRY_INTERVAL_NANOS);
+        nextRequestNanos = state.runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
         List<LogEntry> entries = RaftMessage.decodeEntries(message);
         if (entries.isEmpty()) {
+            if (lastRequest != null && neededGaps.contains(lastRequest.range) && unavailableRequests.add(lastRequest)) {
+                nextRequestNanos = 0;
+            }
             return;
         }
         Segment copy = Segment.createIndex(entries);
@@ -127,20 +138,49 @@ final class SegmentRepair {
             long lastIndex = Math.min(Math.min(copy.getLastIndex(), local.getLastIndex()), state.getCommitIndex());
             // The bytes are the same as the intact local ones, so a crash during the overwrite does no harm.
             if (local.getChecksum(lastIndex) == copy.getChecksum(lastIndex)) {
-                writeSegment(local, entries.getFirst(), lastIndex, () -> local.isDamaged = false);
+                List<LogEntry> prefix = entries.subList(0, (int) (lastIndex - copy.getFirstIndex() + 1));
+                writeSegment(local, prefix, () -> local.isDamaged = false, () -> {});
             }
         } else if (copy.isSealed() && log.fitsInGap(copy)) {
-            log.getWriter().createSegment(copy);
-            writeSegment(copy, entries.getFirst(), copy.getLastIndex(), () -> log.insertSegment(copy));
+            fillGap(copy, entries);
         }
     }
 
-    private void writeSegment(Segment segment, LogEntry firstEntry, long lastIndex, Runnable onDurable) {
+    /** A request that a peer could not serve is repeated only when no other remains. */
+    private List<Request> listRequests() {
+        List<Request> requests = Stream.concat(findDamagedSegments().stream(), neededGaps.stream())
+                .flatMap(range -> state.peers.stream().map(peer -> new Request(range, peer)))
+                .toList();
+        List<Request> unanswered = requests.stream()
+                .filter(request -> !unavailableRequests.contains(request))
+                .toList();
+        return unanswered.isEmpty() ? requests : unanswered;
+    }
+
+    private void fillGap(Segment copy, List<LogEntry> entries) {
+        if (log.getDiskSpace() != DiskSpace.SUFFICIENT) {
+            nextRequestNanos = state.runtime.getNanoTime() + LOW_DISK_RETRY_INTERVAL_NANOS;
+            return;
+        }
+        LogWriter writer = log.getWriter();
+        copy.hasCommitMarker = true;
+        writer.createSegment(copy);
+        writeSegment(copy, entries, () -> log.insertSegment(copy), () -> writer.deleteSegment(copy));
+    }
+
+    /** The repair fails if the damage lies after prefix, because the peer lags, or if the disk loses the writes. */
+    private void writeSegment(Segment segment, List<LogEntry> prefix, Runnable onRepaired, Runnable onFailed) {
         isWriting = true;
-        log.getWriter().rewrite(segment, firstEntry, segment.getOffset(lastIndex + 1) - FileHeader.BYTE_COUNT, () -> {
+        log.getWriter().rewrite(segment, prefix, isIntact -> {
             isWriting = false;
-            onDurable.run();
-            state.runtime.log(Level.INFO, "log_segment_repaired", "first_index", segment.getFirstIndex());
+            if (isIntact) {
+                nextRequestNanos = 0;
+                onRepaired.run();
+                state.runtime.log(Level.INFO, "log_segment_repaired", "first_index", segment.getFirstIndex());
+            } else {
+                nextRequestNanos = state.runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
+                onFailed.run();
+            }
         });
     }
 

@@ -50,6 +50,10 @@ class SequencerFailoverTest {
 
     @Test
     void commitsOnMachinesSlowerThanInitialTimeout() {
+        commitOnSlowMachines();
+    }
+
+    private void commitOnSlowMachines() {
         group.cluster.getNetwork().setMeanLatencyNanos(100 * MILLISECOND);
         for (int sequencer = 0; sequencer < 3; sequencer++) {
             group.getMachine(sequencer).setTaskDelayNanos(200 * MILLISECOND);
@@ -57,6 +61,16 @@ class SequencerFailoverTest {
         group.getMachine(group.findLeader()).crash();
         group.commitChunks(USD, 20);
         assertThat(group.gateways.getFirst().placements).hasSize(20);
+    }
+
+    /** An election takes a second here, in which the timeout must not shrink by as much as each term adds. */
+    @Test
+    void timeoutGrowsDuringSlowElections() {
+        for (long seed = 0; seed < 10; seed++) {
+            group = new SequencerGroup(seed, Map.of());
+            commitOnSlowMachines();
+            assertThat(group.scheduler.getNowNanos()).as("seed=%d", seed).isLessThan(80 * SECOND);
+        }
     }
 
     @Test

@@ -113,6 +113,12 @@ final class SequencerGroup {
                 .toList();
     }
 
+    /** Stops a gateway for good, so that its unplaced chunks are never resent. */
+    void crashGateway(int gateway) {
+        gateways.remove(gateway);
+        cluster.getMachine(gatewayProcesses.remove(gateway).getSelf().index()).crash();
+    }
+
     void waitUntil(String description, BooleanSupplier condition) {
         assertThat(scheduler.runUntil(condition, 60 * SECOND)).as(description).isTrue();
     }
@@ -154,15 +160,20 @@ final class SequencerGroup {
     }
 
     ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor, int maxBytes) {
-        var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
-        cursor.encode(request);
-        request.writeVarint(maxBytes);
-        send(ledgerProcesses.getFirst(), sequencer, request);
+        sliceReplies.clear();
+        requestSlice(sequencer, ledger, cursor, maxBytes);
         waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
         ByteReader reply = sliceReplies.removeFirst();
         assertThat(reply.readByte()).isEqualTo(MessageType.SLICE);
         assertThat(reply.readVarint()).isEqualTo(ledger);
         return reply;
+    }
+
+    /** Sends a FETCH_SLICE, and does not wait for its reply. */
+    void requestSlice(int sequencer, int ledger, LogCursor cursor, int maxBytes) {
+        var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
+        cursor.encode(request);
+        send(ledgerProcesses.getFirst(), sequencer, request.writeVarint(maxBytes));
     }
 
     /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */

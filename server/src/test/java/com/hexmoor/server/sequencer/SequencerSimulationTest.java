@@ -6,12 +6,18 @@ import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.wire.LogCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,12 +30,21 @@ class SequencerSimulationTest {
 
     @Test
     void keepsEveryAcknowledgedChunk() {
+        runSeeds(_ -> {});
+    }
+
+    @Test
+    void publishesOneLogDespiteStaleMisplacedAndDamagedFiles() {
+        runSeeds(Run::injectFileFault);
+    }
+
+    private static void runSeeds(Consumer<Run> injectExtraFault) {
         long firstSeed = Long.getLong("sequencer.firstSeed", 0);
         LongStream.range(firstSeed, firstSeed + Long.getLong("sequencer.seedCount", 200))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        new Run(seed).run();
+                        new Run(seed).run(injectExtraFault);
                     } catch (RuntimeException | AssertionError failure) {
                         throw new AssertionError("seed=" + seed + " failed", failure);
                     }
@@ -43,6 +58,10 @@ class SequencerSimulationTest {
         private final SequencerGroup group;
         private final SimulatedDisk[] oldDisks = new SimulatedDisk[3];
         private final LogCursor[] durableCursors = {LogCursor.START, LogCursor.START};
+
+        /** For each sequencer and path, the distinct contents that the file has had. */
+        private final List<Map<String, List<byte[]>>> fileVersions =
+                List.of(new HashMap<>(), new HashMap<>(), new HashMap<>());
 
         /** The sequencer that has lost data and not yet recovered; the rule tolerates one at a time. */
         private int damagedSequencer = NONE;
@@ -63,13 +82,14 @@ class SequencerSimulationTest {
             }
         }
 
-        void run() {
+        void run(Consumer<Run> injectExtraFault) {
             for (int step = 0; step < STEP_COUNT; step++) {
                 for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
                     submitWork();
                     group.scheduler.runFor(random.nextLong(random.nextInt(4) == 0 ? 200 * MILLISECOND : MILLISECOND));
                 }
                 injectFault(random.nextInt(3));
+                injectExtraFault.accept(this);
             }
             healAll();
             // A graceful stop may still have been under way.
@@ -151,6 +171,135 @@ class SequencerSimulationTest {
                 default -> disk.flipBit(path, random.nextInt(size), random.nextInt(8));
             }
             restartSequencer(sequencer);
+        }
+
+        private void injectFileFault() {
+            recordFileVersions();
+            int sequencer = damagedSequencer == NONE ? random.nextInt(3) : damagedSequencer;
+            switch (random.nextInt(24)) {
+                case 0 -> rollBackSegmentOfDeposedLeader();
+                case 1, 2 -> {
+                    stop(sequencer, random.nextBoolean());
+                    damageSegment(sequencer);
+                    restartSequencer(sequencer);
+                }
+                case 3 -> damageSegmentWhilePeerLags();
+                default -> {}
+            }
+        }
+
+        private void recordFileVersions() {
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                for (String path : group.listSegments(sequencer)) {
+                    byte[] content = group.getMachine(sequencer).getDisk().readFile(path);
+                    List<byte[]> versions = fileVersions.get(sequencer).computeIfAbsent(path, _ -> new ArrayList<>());
+                    if (versions.isEmpty() || !Arrays.equals(versions.getLast(), content)) {
+                        versions.add(content);
+                    }
+                }
+            }
+        }
+
+        /** Ends all faults, and returns the leader once every sequencer is ready. */
+        private int recoverGroup() {
+            healAll();
+            // A graceful stop may still have been under way.
+            group.scheduler.runFor(SECOND);
+            healAll();
+            group.waitUntil(
+                    "a ready group has a leader",
+                    () -> group.findLeader() != SequencerGroup.NO_LEADER
+                            && IntStream.range(0, 3).allMatch(group::isReady));
+            damagedSequencer = NONE;
+            return group.findLeader();
+        }
+
+        /** The file returns to the version with the entries that the next leader has replaced. */
+        private void rollBackSegmentOfDeposedLeader() {
+            int leader = recoverGroup();
+            SimulatedDisk disk = group.getMachine(leader).getDisk();
+            String path = group.listSegments(leader).getLast();
+            group.cluster.getNetwork().block(leader, (leader + 1) % 3);
+            group.cluster.getNetwork().block(leader, (leader + 2) % 3);
+            submitBatches();
+            byte[] staleContent = disk.readFile(path);
+            group.scheduler.runFor(SECOND / 2);
+            recoverGroup();
+            submitBatches();
+            stop(leader, random.nextBoolean());
+            damagedSequencer = leader;
+            disk.replaceFile(path, staleContent);
+            restartSequencer(leader);
+        }
+
+        private void damageSegmentWhilePeerLags() {
+            int leader = recoverGroup();
+            int sequencer = (leader + random.nextInt(1, 3)) % 3;
+            group.cluster.getNetwork().block(leader, 3 - leader - sequencer);
+            submitBatches();
+            int eventCount = group.cluster.getLogEvents().size();
+            damageSegment(sequencer);
+            group.publishedLog.batches.descendingMap().values().stream()
+                    .limit(10)
+                    .toList()
+                    .forEach(batch -> {
+                        group.requestSlice(sequencer, USD, batch.start(), Integer.MAX_VALUE);
+                        group.scheduler.runFor(5 * MILLISECOND);
+                    });
+            // Readiness says nothing about damage that no read has found, but a start reads every file.
+            if (group.cluster.getLogEvents().stream()
+                    .skip(eventCount)
+                    .noneMatch(event -> event.name().equals("log_segment_damaged"))) {
+                stop(sequencer, false);
+                restartSequencer(sequencer);
+            } else if (group.scheduler.runUntil(() -> group.isReady(sequencer), SECOND)) {
+                // The repaired file may now be the only copy of the newest entries.
+                damagedSequencer = NONE;
+                stop(sequencer, true);
+                damageDisk(leader);
+            }
+        }
+
+        private void submitBatches() {
+            for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
+                submitWork();
+                group.scheduler.runFor(10 * MILLISECOND);
+            }
+        }
+
+        /** Prefers the newest segments, which have had uncommitted entries most recently. */
+        private void damageSegment(int sequencer) {
+            recordFileVersions();
+            SimulatedDisk disk = group.getMachine(sequencer).getDisk();
+            List<String> paths = group.listSegments(sequencer).reversed().stream()
+                    .filter(path -> disk.getSize(path) > 0)
+                    .toList();
+            if (paths.isEmpty()) {
+                return;
+            }
+            damagedSequencer = sequencer;
+            disk.cancelPendingFaults();
+            String path = paths.get(random.nextInt(Math.min(paths.size(), 1 << random.nextInt(5))));
+            List<byte[]> versions = fileVersions.get(sequencer).get(path);
+            switch (random.nextInt(8)) {
+                case 0 -> overwriteFile(disk, path, disk.readFile(paths.get(random.nextInt(paths.size()))));
+                case 1 -> {
+                    byte[] content = disk.readFile(path);
+                    Arrays.fill(content, 0, Math.min(content.length, random.nextBoolean() ? 32 : 512), (byte) 0);
+                    overwriteFile(disk, path, content);
+                }
+                case 2 -> disk.makeSectorUnreadable(path, random.nextInt(disk.getSize(path)));
+                case 3 -> disk.flipBit(path, random.nextInt(disk.getSize(path)), random.nextInt(8));
+                default -> overwriteFile(disk, path, versions.get(random.nextInt(versions.size())));
+            }
+        }
+
+        /** Changes the file in place, so that a running process sees it too. */
+        private static void overwriteFile(SimulatedDisk disk, String path, byte[] content) {
+            try (DiskFile file = disk.open(path)) {
+                file.write(0, content, 0, content.length);
+            }
+            disk.truncateFile(path, content.length);
         }
 
         private void reportDurable() {

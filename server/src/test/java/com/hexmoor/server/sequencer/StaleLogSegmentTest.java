@@ -1,0 +1,123 @@
+package com.hexmoor.server.sequencer;
+
+import static com.hexmoor.server.sequencer.SequencerGroup.USD;
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.server.raft.LogEntry;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.Slice;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A segment file returns to a version whose last entries never committed. */
+class StaleLogSegmentTest {
+    private static final int HEADER_CHECKSUM_OFFSET = 28;
+    private static final int HEADER_BYTES = 32;
+
+    private final SequencerGroup group = new SequencerGroup(1, Map.of());
+    private final int sequencer = group.findLeader();
+    private final SimulatedDisk disk = group.getMachine(sequencer).getDisk();
+
+    /** The size of the uncommitted chunks makes the stale segment end after, at or before the real one's last index. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "5, false", "20, false", "1, true", "5, true", "20, true"})
+    void servesNoUncommittedEntry(int transfersPerChunk, boolean isNextSegmentDropped) {
+        String path = group.listSegments(sequencer).getFirst();
+        group.scheduler.runFor(SECOND);
+        group.cluster.getNetwork().block(sequencer, (sequencer + 1) % 3);
+        group.cluster.getNetwork().block(sequencer, (sequencer + 2) % 3);
+        // This delays the next election, whose winner replaces the entries.
+        group.cluster.getNetwork().block((sequencer + 1) % 3, (sequencer + 2) % 3);
+        for (int count = 0; count < 20; count++) {
+            group.runOnGateway(1, gateway -> gateway.appendTransfers(USD, transfersPerChunk));
+            group.scheduler.runFor(12 * MILLISECOND);
+        }
+        assertThat(group.listSegments(sequencer)).hasSizeGreaterThan(1);
+        byte[] staleContent = disk.readFile(path);
+        group.crashGateway(1);
+        group.scheduler.runFor(SECOND);
+        group.cluster.getNetwork().heal();
+        group.commitChunks(USD, 60);
+        group.waitUntilReady();
+        group.checkAcknowledgements();
+
+        group.getMachine(sequencer).crash();
+        disk.replaceFile(path, staleContent);
+        if (isNextSegmentDropped) {
+            group.listSegments(sequencer).subList(1, 4).forEach(disk::delete);
+        }
+        startWithoutPeers();
+
+        checkServedBatchesArePublished();
+        group.cluster.getNetwork().heal();
+        group.waitUntilReady();
+        group.checkSlices(sequencer, USD, LogCursor.START);
+    }
+
+    @Test
+    void keepsASegmentOfTheFirstFormatVersionBeforeAGap() {
+        group.commitChunks(USD, 60);
+        group.checkAcknowledgements();
+        group.getMachine(sequencer).crash();
+        group.getMachine(sequencer)
+                .getDisk()
+                .delete(group.listSegments(sequencer).get(1));
+        List<String> expected = group.listSegments(sequencer);
+        byte[] newestContent = disk.readFile(expected.getLast());
+        expected.forEach(this::convertToFirstVersion);
+
+        startWithoutPeers();
+        assertThat(group.listSegments(sequencer)).isEqualTo(expected);
+
+        // With a segment of the current version, the log depends on the markers that the first start has added.
+        group.getMachine(sequencer).losePower();
+        disk.replaceFile(expected.getLast(), newestContent);
+        startWithoutPeers();
+        assertThat(group.listSegments(sequencer)).isEqualTo(expected);
+    }
+
+    /** Sets the version in the header, and removes the commit marker. */
+    private void convertToFirstVersion(String path) {
+        byte[] content = disk.readFile(path);
+        Bytes.putInt(content, 0, 1);
+        var checksum = new CRC32C();
+        checksum.update(content, 0, HEADER_CHECKSUM_OFFSET);
+        Bytes.putInt(content, HEADER_CHECKSUM_OFFSET, (int) checksum.getValue());
+        // An entry has its length at offset 4 and its type at offset 12.
+        int endOffset = HEADER_BYTES;
+        for (int type = LogEntry.SEGMENT_START;
+                type != LogEntry.SEGMENT_END && type != 0 && endOffset < content.length; ) {
+            type = content[endOffset + 12];
+            endOffset += Bytes.getInt(content, endOffset + 4);
+        }
+        disk.replaceFile(path, Arrays.copyOf(content, endOffset));
+    }
+
+    private void startWithoutPeers() {
+        group.cluster.getNetwork().block((sequencer + 1) % 3, sequencer);
+        group.cluster.getNetwork().block((sequencer + 2) % 3, sequencer);
+        group.start(sequencer);
+        group.scheduler.runFor(SECOND);
+    }
+
+    private void checkServedBatchesArePublished() {
+        ByteReader reply = group.fetchSlice(sequencer, USD, LogCursor.START);
+        if (reply.readByte() == Slice.STATUS_OK) {
+            LogCursor.decode(reply);
+            assertThat(group.publishedLog.batches.values())
+                    .extracting(Batch::end)
+                    .contains(LogCursor.decode(reply));
+        }
+    }
+}
