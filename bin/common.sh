@@ -67,7 +67,7 @@ find_or_build_libraries() {
         if command -v flock >/dev/null; then flock 9; fi
         [[ -d $library_directory ]] && exit
         echo "hexmoor: building" >&2
-        rm -rf "$root/cli/target/launcher/dependency" "$builds/staging"
+        rm -rf "$root"/cli/target/launcher/{dependency,hexmoor-cli-*.jar} "$builds/staging"
         if ! run_maven -q -pl cli -am -Dmaven.test.skip -Dhexmoor.buildDirectory=target/launcher package \
             </dev/null >"$builds/build.log" 2>&1; then
             head -n 20 "$builds/build.log" >&2

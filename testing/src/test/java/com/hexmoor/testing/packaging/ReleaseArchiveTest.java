@@ -48,7 +48,9 @@ class ReleaseArchiveTest {
 
     @Test
     void printsTheVersion() throws Exception {
-        assertThat(runProgram(release + "/bin/hexmoor", "--version")).containsPattern("hexmoor [0-9]+\\.[0-9]+");
+        assertThat(runProgram(release + "/bin/hexmoor", "--version"))
+                .containsPattern("hexmoor [0-9]+\\.[0-9]+")
+                .doesNotContain("hexmoor 1.");
     }
 
     @Test
