@@ -46,12 +46,21 @@ final class ScopedQueries {
     }
 
     void lookUpTransfer(PendingCall call, Request.LookupTransfer request) {
-        positions.resolvePosition(call, request.minPosition(), position -> {
+        lookUpTransfer(call, request, request.minPosition());
+    }
+
+    private void lookUpTransfer(PendingCall call, Request.LookupTransfer request, long minPosition) {
+        positions.resolvePosition(call, minPosition, position -> {
             long principalNumber = request.principal().isEmpty()
                     ? call.getToken().principalNumber()
                     : getTokenTable().findPrincipalNumber(request.principal());
             if (principalNumber == TokenTable.UNKNOWN_PRINCIPAL) {
-                call.sendReply(TRANSFER_NOT_FOUND);
+                // A position from the relays can be newer than the token table, but not one from the leader.
+                if (minPosition == Request.LATEST) {
+                    call.sendReply(TRANSFER_NOT_FOUND);
+                } else {
+                    lookUpTransfer(call, request, Request.LATEST);
+                }
                 return;
             }
             service.lookupTransfer(

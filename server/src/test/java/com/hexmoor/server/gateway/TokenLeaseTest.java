@@ -75,6 +75,22 @@ class TokenLeaseTest {
         client.callGateway(READ, Reply.Balances.class);
     }
 
+    @Test
+    void lookupDoesNotDenyAPrincipalThatTheCachedTableLacks() {
+        FrameClient admin = fixture.connectClient(
+                1, fixture.createToken("auditor", TokenRole.ADMIN).secret());
+        blockLinks(sequencers);
+        FrameClient member = fixture.connectClient(
+                0, fixture.createToken("new-bank", TokenRole.TRANSFER).secret());
+        assertThat(member.submitOperation(createTransfer(7, USD, 1, 2, 1)).code())
+                .isNull();
+
+        assertThat(admin.getFailureCode(new Request.LookupTransfer(1, USD, 0, 7, "new-bank")))
+                .isEqualTo(ErrorCode.SEQUENCER_UNAVAILABLE);
+        assertThat(fixture.admin.getFailureCode(new Request.LookupTransfer(1, USD, 0, 7, "absent-bank")))
+                .isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
     private void blockLinks(List<SimulatedMachine> machines) {
         machines.forEach(machine ->
                 fixture.cluster.getNetwork().block(machine.getConfig().index(), getGatewayIndex()));
