@@ -13,7 +13,7 @@ The CSV library accepts an unclosed quote by default, and the rest of the file b
 ## Fix
 
 The library now refuses an unclosed quote. That alone is not enough: two stray quotes are valid CSV, and in a middle column they
-give one account the next row's balance. A field of several lines that holds three numbers is therefore an error too.
+give one account the next row's balance. A field of several lines that holds three numbers, or two and a ledger code, is therefore an error too.
 
 ## Cost
 

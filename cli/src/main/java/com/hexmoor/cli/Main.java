@@ -109,6 +109,7 @@ public final class Main {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Main::executeCommand)
                 .setParameterExceptionHandler((exception, _) -> {
                     CommandLine command = exception.getCommandLine();
                     String name = command.getCommandSpec().qualifiedName();
@@ -122,6 +123,17 @@ public final class Main {
                     printError(command, describe(exception));
                     return CommandLine.ExitCode.SOFTWARE;
                 });
+    }
+
+    /** Fails a command whose text output was lost, which PrintWriter and PrintStream report only on request. */
+    private static int executeCommand(CommandLine.ParseResult arguments) {
+        int exitCode = new CommandLine.RunLast().execute(arguments);
+        CommandLine command = arguments.asCommandLineList().getLast();
+        if (exitCode == 0 && (command.getOut().checkError() || System.out.checkError())) {
+            printError(command, "cannot write to standard output");
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        return exitCode;
     }
 
     private static void printError(CommandLine command, String message) {

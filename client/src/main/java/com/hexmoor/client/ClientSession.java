@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
 import com.hexmoor.protocol.frame.ResultFrame;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.ResultCode;
@@ -47,6 +48,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private volatile LedgerCodes ledgers = new LedgerCodes(List.of());
     private volatile String principal = "";
+    private volatile List<ScopeRange> scope = List.of();
     private volatile long highestPosition;
     private long nowNanos;
     private long connectedNanos;
@@ -78,6 +80,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     String getPrincipal() {
         return principal;
+    }
+
+    List<ScopeRange> getScope() {
+        return scope;
     }
 
     LedgerCodes getLedgers() {
@@ -151,6 +157,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     public void onConnected(Welcome welcome) {
         nowNanos = clock.getAsLong();
         principal = welcome.principal();
+        scope = List.copyOf(welcome.scope());
         connectedNanos = nowNanos;
         resendDeadlineNanos = nowNanos;
         progressNanos = nowNanos;

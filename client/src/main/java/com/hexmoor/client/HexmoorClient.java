@@ -111,6 +111,11 @@ public final class HexmoorClient implements AutoCloseable {
         return dispatcher.getSession().getPrincipal();
     }
 
+    /** Returns the scope of this client's token, with indexes of {@link #getLedgers}. An unscoped token has no range. */
+    public List<ScopeRange> getScope() {
+        return dispatcher.getSession().getScope();
+    }
+
     /** Returns the ledgers that the client knows: after {@link #readPosition}, all that were added before that call. */
     public LedgerCodes getLedgers() {
         return dispatcher.getSession().getLedgers();

@@ -7,10 +7,12 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +46,7 @@ public final class LogReader {
      * Moves to the next record, blocking for its page. It returns false after the last position, or at the current end
      * of the log. After false or an exception, a later call continues at the same position.
      *
-     * @throws HexmoorException if a page cannot be read before the client's timeout
+     * @throws HexmoorException if a page cannot be read before the client's timeout, or the thread is interrupted
      */
     public boolean readNext() {
         if (cursor.readNext()) {
@@ -93,11 +95,24 @@ public final class LogReader {
             }
             pages.addLast(requestPage(firstPosition, lastPosition));
         }
-        Reply.Records records = HexmoorClient.await(pages.removeFirst().reply());
+        Reply.Records records = takeFirstPage();
         knownEndPosition = Math.max(knownEndPosition, records.position());
         nextPagePosition += records.page().getRecordCount();
         principals = records.principals();
         return records.page().getRecordCount() > 0 ? records.page() : null;
+    }
+
+    private Reply.Records takeFirstPage() {
+        try {
+            pages.getFirst().reply().get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new HexmoorException(
+                    ResultCode.TIMEOUT, "interrupted while waiting for position=" + nextPagePosition);
+        } catch (ExecutionException e) {
+            // Thrown below, once the failed page is removed.
+        }
+        return HexmoorClient.await(pages.removeFirst().reply());
     }
 
     private PageRequest requestPage(long firstPosition, long endPosition) {

@@ -146,7 +146,9 @@ final class PendingCalls {
             batch.abandonAttempt();
             failUnsent(batch, reason);
         }
-        List.copyOf(requests.values()).forEach(request -> failRequest(request, reason));
+        List.copyOf(requests.values())
+                .forEach(request ->
+                        failRequest(request, request.isInFlight && !request.isIdempotent() ? CONNECTION_LOST : reason));
     }
 
     /** Returns the memory of the calls completed since the last release, so that a burst takes the lock once. */

@@ -36,9 +36,15 @@ final class TlsTransport implements GatewayTransport {
     private final SslContext tlsContext;
     private final EventLoop eventLoop;
     private final boolean ownsEventLoop;
+    private final BackgroundResolver resolver;
 
     /** Uses sharedEventLoop, or if it is null a thread that ends with this transport. */
     TlsTransport(ClientConfig config, @Nullable EventLoop sharedEventLoop) {
+        this(config, sharedEventLoop, BackgroundResolver.SYSTEM);
+    }
+
+    TlsTransport(ClientConfig config, @Nullable EventLoop sharedEventLoop, BackgroundResolver resolver) {
+        this.resolver = resolver;
         endpoints = new ArrayList<>(config.endpoints());
         tlsContext = createTlsContext(config.caFile());
         ownsEventLoop = sharedEventLoop == null;
@@ -83,6 +89,7 @@ final class TlsTransport implements GatewayTransport {
         InetSocketAddress address = ClientConfig.parseEndpoint(endpoints.get(gatewayIndex));
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoop)
+                .resolver(resolver)
                 .channelFactory((ChannelFactory<Channel>) () -> Sockets.createChannel(eventLoop))
                 .option(ChannelOption.RECVBUF_ALLOCATOR, Sockets.createReceiveAllocator())
                 .option(ChannelOption.TCP_NODELAY, true)

@@ -88,6 +88,8 @@ class HexmoorClientTest {
     @Test
     void closeRefusesABlockedSubmit() throws Exception {
         var first = client.submit(createTransfer(1, "USD"));
+        assertThat(executor.submit(() -> gateways.getLastLink().receivedIds).get())
+                .containsExactly(1L);
         var blocked =
                 new FutureTask<>(() -> client.submit(createTransfer(2, "USD")).join());
         var caller = new Thread(blocked);
@@ -195,6 +197,27 @@ class HexmoorClientTest {
         assertThatThrownBy(() -> HexmoorClient.await(view.readAccount("CHF", 1)))
                 .isInstanceOfSatisfying(
                         HexmoorException.class, e -> assertThat(e.getCode()).matches(ResultCode::isRetryable));
+    }
+
+    @Test
+    void interruptEndsTheWaitForALogPage() {
+        LogReader log = client.openLogReader(1, 1);
+        Thread.currentThread().interrupt();
+
+        assertThatThrownBy(log::readNext).isInstanceOf(HexmoorException.class).hasMessageContaining("interrupted");
+        assertThat(Thread.interrupted()).isTrue();
+    }
+
+    @Test
+    void closeLeavesASentRevocationUnknown() throws Exception {
+        var revoked = client.revokeToken("1");
+        assertThat(executor.submit(() -> gateways.getLastLink().requests).get()).hasSize(1);
+
+        client.close();
+
+        assertThatThrownBy(() -> HexmoorClient.await(revoked))
+                .isInstanceOfSatisfying(
+                        HexmoorException.class, e -> assertThat(e.getCode()).isEqualTo(ResultCode.TIMEOUT));
     }
 
     @Test

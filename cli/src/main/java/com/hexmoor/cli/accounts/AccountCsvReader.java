@@ -62,21 +62,29 @@ final class AccountCsvReader {
     static void readOpenings(
             Reader source, LedgerCodes ledgers, ObjLongConsumer<Operation> onOpening, Consumer<String> onWarning)
             throws IOException {
-        BufferedReader text = new BufferedReader(source);
+        var characters = new LastCharacterReader(source);
+        BufferedReader text = new BufferedReader(characters);
         char separator = findSeparator(text);
         try (CsvReader<CsvRecord> csv =
                 createBuilder(separator).allowUnclosedQuote(false).ofCsvRecord(text)) {
             Iterator<CsvRecord> rows = csv.iterator();
-            AccountCsvReader reader = new AccountCsvReader(skipToHeader(rows, separator), separator, ledgers);
+            AccountCsvReader reader = new AccountCsvReader(skipToHeader(rows, separator, ledgers), separator, ledgers);
             reader.reportIgnoredColumns(onWarning);
             Operation opening = new Operation();
+            CsvRecord row = null;
             while (rows.hasNext()) {
-                CsvRecord row = rows.next();
+                row = rows.next();
                 if (!isBlank(row)) {
-                    checkLineBreaks(row, separator);
+                    checkLineBreaks(row, separator, ledgers);
                     reader.parseRow(row, opening);
                     onOpening.accept(opening, row.getStartingLineNumber());
                 }
+            }
+            if (row != null
+                    && !isBlank(row)
+                    && !characters.endsWithLineEnding()
+                    && row.getFieldCount() <= reader.stateColumn) {
+                throw createError(row, "the last row has no state and no line ending, so the file may be truncated");
             }
         } catch (CsvParseException e) {
             String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
@@ -119,14 +127,14 @@ final class AccountCsvReader {
     }
 
     /** Skips title rows. A row of numbers above the header is an error, because skipping it could lose an account. */
-    private static CsvRecord skipToHeader(Iterator<CsvRecord> rows, char separator) {
+    private static CsvRecord skipToHeader(Iterator<CsvRecord> rows, char separator, LedgerCodes ledgers) {
         while (rows.hasNext()) {
             CsvRecord row = rows.next();
-            checkLineBreaks(row, separator);
+            checkLineBreaks(row, separator, ledgers);
             if (isHeader(row)) {
                 return row;
             }
-            if (mayContainAccount(row.getFields())) {
+            if (mayContainAccount(row.getFields(), ledgers)) {
                 throw createError(row, "an account row precedes the header");
             }
         }
@@ -134,11 +142,11 @@ final class AccountCsvReader {
     }
 
     /** Two stray quotes are valid CSV, and make the rows between them one field. */
-    private static void checkLineBreaks(CsvRecord row, char separator) {
+    private static void checkLineBreaks(CsvRecord row, char separator, LedgerCodes ledgers) {
         for (int column = 0; column < row.getFieldCount(); column++) {
             String field = row.getField(column);
             if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-                    && mayContainAccount(List.of(field.split("[\r\n\"" + separator + "]")))) {
+                    && mayContainAccount(List.of(field.split("[\r\n\"" + separator + "]")), ledgers)) {
                 throw createError(
                         row,
                         "the quote in field " + (column + 1)
@@ -147,10 +155,14 @@ final class AccountCsvReader {
         }
     }
 
-    private static boolean mayContainAccount(List<String> fields) {
-        return fields.stream()
-                        .filter(field -> stripField(field).matches("[+-]?[0-9]+(\\.[0-9]+)?"))
-                        .count()
+    /** Returns whether fields has three of an account's four values: a ledger code and three numbers. */
+    private static boolean mayContainAccount(List<String> fields, LedgerCodes ledgers) {
+        List<String> values = fields.stream().map(AccountCsvReader::stripField).toList();
+        int ledgerCount = values.stream().anyMatch(value -> ledgers.findIndex(value) >= 0) ? 1 : 0;
+        return ledgerCount
+                        + values.stream()
+                                .filter(ShiftDetector.NUMBER.asMatchPredicate())
+                                .count()
                 >= 3;
     }
 
@@ -221,6 +233,18 @@ final class AccountCsvReader {
         }
     }
 
+    /** If a row lacks an ignored column, the missing field may be an earlier one, whose column then has the next value. */
+    private void checkMissingFields(CsvRecord row) {
+        for (int column : ignoredColumns) {
+            if (!columnNames.get(column).isEmpty() && Math.max(column, stateColumn) >= row.getFieldCount()) {
+                throw createError(
+                        row,
+                        "the row has " + row.getFieldCount() + " fields and the header has " + columnNames.size()
+                                + "; write a separator for each empty field");
+            }
+        }
+    }
+
     private IllegalArgumentException createAmbiguityError(CsvRecord row, int column, String meaning) {
         return createError(
                 row,
@@ -250,6 +274,7 @@ final class AccountCsvReader {
         opening.overdraftLimit = parseInteger(row, limitColumn, 0);
         opening.state = parseState(row);
         checkIgnoredFields(row, opening.state);
+        checkMissingFields(row);
         shiftDetector.checkRow(row);
         if (opening.state == Operation.STATE_CLOSED && opening.openingBalance != 0) {
             throw createError(row, "state closed needs a zero balance, but the balance is " + opening.openingBalance);

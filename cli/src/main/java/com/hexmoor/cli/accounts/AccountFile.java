@@ -8,6 +8,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.LedgerCodes;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class AccountFile {
         AccountFile accounts;
         try (Reader source = TextFiles.openReader(file)) {
             accounts = readFile(source, client.getLedgers(), diagnostics);
+            accounts.checkScope(client.getScope(), client.getLedgers());
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage() + "; no account was opened", e);
         }
@@ -124,6 +126,16 @@ public final class AccountFile {
             if (first != null && first.content() != row.content()) {
                 throw new IllegalArgumentException(
                         "line " + lineNumber + ": account " + key + " has other values on line " + first.lineNumber());
+            }
+        });
+    }
+
+    private void checkScope(List<ScopeRange> scope, LedgerCodes ledgers) {
+        forEachOpening((opening, lineNumber) -> {
+            if (!ScopeRange.allowsAccount(scope, opening.ledger, opening.account)) {
+                throw new IllegalArgumentException("line " + lineNumber + ": account "
+                        + new AccountKey(ledgers.getCode(opening.ledger), opening.account)
+                        + " is outside the token's scope");
             }
         });
     }

@@ -6,6 +6,7 @@ import com.hexmoor.cli.io.Progress;
 import com.hexmoor.cli.io.StandardOutput;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
+import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountPage;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -59,7 +60,10 @@ public final class AccountsCommand {
                     CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new StandardOutput())) {
                 csv.writeRecord("ledger", "account", "balance", "overdraft_limit", "state");
                 for (String ledger : client.getLedgers().getCodes()) {
-                    exportLedger(client, ledger, position, csv, progress);
+                    if (ScopeRange.allowsLedger(
+                            client.getScope(), client.getLedgers().getIndex(ledger))) {
+                        exportLedger(client, ledger, position, csv, progress);
+                    }
                 }
             }
             getDiagnostics().println("exported at position " + position);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a number after its last numeric column. That is unambiguous only if no row, and not the header, has fewer fields.
  */
 final class ShiftDetector {
-    private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
+    static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
     private static final Pattern FIRST_DIGIT_GROUP = Pattern.compile("[+-]?[1-9][0-9]{0,2}");
 
     private final char separator;

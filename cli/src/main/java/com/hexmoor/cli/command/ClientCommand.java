@@ -55,7 +55,7 @@ public abstract class ClientCommand implements Callable<Integer> {
                 .withSlowGatewayThreshold(Duration.ofSeconds(1))
                 .withTimeout(getTimeout())
                 .withMaxPendingBytes(MAX_PENDING_BYTES);
-        try (HexmoorClient client = HexmoorClient.connect(loadConfig(), options)) {
+        try (HexmoorClient client = connectClient(loadConfig(), options)) {
             runCommand(client);
         } catch (OutOfMemoryError e) {
             throw new IllegalStateException(
@@ -64,6 +64,10 @@ public abstract class ClientCommand implements Callable<Integer> {
                     e);
         }
         return 0;
+    }
+
+    protected HexmoorClient connectClient(ClientConfig config, ClientOptions options) throws InterruptedException {
+        return HexmoorClient.connect(config, options);
     }
 
     protected final ClientConfig loadConfig() throws IOException {

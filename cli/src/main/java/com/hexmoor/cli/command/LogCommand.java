@@ -1,5 +1,7 @@
 package com.hexmoor.cli.command;
 
+import com.hexmoor.client.ClientConfig;
+import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.json.JsonOutput;
@@ -15,6 +17,7 @@ public final class LogCommand {
     @Command(name = "export", description = "Print the published order as JSON Lines, with no gap or repeat.")
     static final class Export extends ClientCommand {
         private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+        private static final Duration CONNECT_INTERVAL = Duration.ofSeconds(1);
 
         @Option(names = "--from", paramLabel = "POSITION", description = "The first position (default: 1).")
         long firstPosition = 1;
@@ -31,6 +34,18 @@ public final class LogCommand {
 
         Export() {
             super(BULK_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        protected HexmoorClient connectClient(ClientConfig config, ClientOptions options) throws InterruptedException {
+            while (true) {
+                try {
+                    return super.connectClient(config, options);
+                } catch (HexmoorException e) {
+                    reportOutage(e);
+                    Thread.sleep(CONNECT_INTERVAL);
+                }
+            }
         }
 
         @Override
@@ -72,12 +87,17 @@ public final class LogCommand {
                     }
                 }
             } catch (HexmoorException e) {
-                if (!isFollowing || !e.getCode().isRetryable()) {
-                    throw e;
-                }
-                getDiagnostics().println("waiting for the published order: " + e.getMessage());
-                getDiagnostics().flush();
+                reportOutage(e);
             }
+        }
+
+        /** Throws e unless the command waits for its cause to end. */
+        private void reportOutage(HexmoorException e) {
+            if (!isFollowing || !e.getCode().isRetryable()) {
+                throw e;
+            }
+            getDiagnostics().println("waiting for the published order: " + e.getMessage());
+            getDiagnostics().flush();
         }
     }
 }

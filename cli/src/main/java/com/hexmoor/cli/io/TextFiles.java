@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -13,7 +15,16 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** Opens the files that users name on the command line. */
 public final class TextFiles {
+    /** Replaces malformed bytes. Unlike U+FFFD, an unpaired surrogate cannot occur in valid input. */
+    private static final String MALFORMED_MARKER = "\uD800";
+
     private TextFiles() {}
+
+    /** Returns whether text, which a reader of this class returned, stands for any malformed bytes. */
+    static boolean hasMalformedBytes(String text) {
+        return text.contains(MALFORMED_MARKER)
+                && !StandardCharsets.UTF_8.newEncoder().canEncode(text);
+    }
 
     /** Opens file, or standard input for "-", as UTF-8 or as the encoding that its byte order mark names. */
     public static Reader openReader(Path file) throws IOException {
@@ -26,6 +37,10 @@ public final class TextFiles {
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         return new InputStreamReader(
-                stream, Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8")));
+                stream,
+                Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
+                        .newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .replaceWith(MALFORMED_MARKER));
     }
 }

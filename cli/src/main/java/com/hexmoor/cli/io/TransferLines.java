@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class TransferLines implements Closeable {
     static final int MAX_LINE_CHARACTERS = 1 << 16;
 
-    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
-
     private final Reader reader;
     private final boolean isPaced;
     private final char[] buffer = new char[1 << 16];
@@ -64,7 +62,7 @@ public final class TransferLines implements Closeable {
             case ParsedOperation.Valid valid -> valid.operation().id();
             case ParsedOperation.Refused refused -> refused.result().id();
         };
-        if (text.contains(REPLACEMENT_CHARACTER)) {
+        if (TextFiles.hasMalformedBytes(text)) {
             return createRefusal(id, "contains bytes that are not UTF-8; save the file as UTF-8");
         }
         if (text.stripLeading().startsWith("[")) {

@@ -120,8 +120,8 @@ class AccountFileTest {
                     USD,1,900,0,payroll/USD,2,250,000,500, | line 3: '250,000' may be one number or two
                     USD,1,900,0,payroll/USD,2,250,500,500, | line 3: the row has 6 fields and line 1 has 5
                     USD,1,900,0,payroll/USD,2,250,1,500,   | line 3: the row has 6 fields and line 1 has 5
-                    USD,1,250,500,0/USD,2,900,0            | line 2: the row has 5 fields and line 3 has 4
-                    USD,1,900,0/USD,2,250,50,0             | line 3: the row has 5 fields and line 2 has 4
+                    USD,1,250,500,0/USD,2,900,0            | line 3: the row has 4 fields and the header has 5
+                    USD,1,900,0/USD,2,250,50,0             | line 2: the row has 4 fields and the header has 5
                     USD,1,250,000,0                        | line 2: '250,000' may be one number or two
                     USD,1,5,0,a/USD,2,5,0,"b/USD,3,5,0,c   | line 3
                     USD,1,5,0,a/USD,2,5,0,"b               | line 3
@@ -136,6 +136,22 @@ class AccountFileTest {
     }
 
     @Test
+    void stateMayBeOmittedUnlessTheFileEndsThere() throws IOException {
+        assertThat(readOpenings(new StringReader(HEADER + "USD,1,100,50\n")))
+                .containsExactly(new AccountOpening("USD", 1, 100, 50));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(HEADER + "USD,1,100,50")))
+                .withMessageStartingWith("line 2: the last row has no state");
+    }
+
+    @Test
+    void malformedAccountAboveTheHeaderIsNotSkippedAsATitle() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader("USD,9,\"$1,000.00\",0\n" + CLEAN_FILE)))
+                .withMessage("line 1: an account row precedes the header");
+    }
+
+    @Test
     void strayQuotesDoNotGiveAnAccountTheNextRowsBalance() {
         String text = "ledger,account,name,balance,overdraft_limit\nUSD,1,\",5,0\nUSD,2,\",700,0\n";
         assertThatIllegalArgumentException()
@@ -147,7 +163,7 @@ class AccountFileTest {
     @ValueSource(
             strings = {
                 "USD,1,250,500,100\nUSD,2,0007,0,007",
-                "USD,1,250,500\nUSD,2,7,0,payroll,,",
+                "USD,1,250,500,\nUSD,2,7,0,payroll,,",
                 "USD,1,250,500,\"Flat 2, High Street\n10115\"\nUSD,2,7,0,5\" pipe"
             })
     void unambiguousIgnoredFieldsAreAccepted(String rows) throws IOException {

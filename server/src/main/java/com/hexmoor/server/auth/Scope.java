@@ -18,18 +18,12 @@ public record Scope(List<ScopeRange> ranges) {
     }
 
     public boolean allowsAccount(int ledger, long account) {
-        for (int index = 0; index < ranges.size(); index++) {
-            ScopeRange range = ranges.get(index);
-            if (range.ledger() == ledger && range.firstAccount() <= account && account <= range.lastAccount()) {
-                return true;
-            }
-        }
-        return isUnrestricted();
+        return ScopeRange.allowsAccount(ranges, ledger, account);
     }
 
     /** Returns whether any account of ledger is allowed. */
     public boolean allowsLedger(int ledger) {
-        return isUnrestricted() || ranges.stream().anyMatch(range -> range.ledger() == ledger);
+        return ScopeRange.allowsLedger(ranges, ledger);
     }
 
     public void encode(ByteWriter out) {

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.hexmoor.cli.Main;
+import com.hexmoor.client.ClientConfig;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.testing.api.SharedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -205,6 +211,75 @@ class ClientCommandsTest {
     }
 
     @Test
+    void importAndExportFollowTheTokensScope() throws IOException {
+        long account = SharedCluster.allocateAccount();
+        String token = runCommand(
+                        "token", "create", "--principal=scoped-admin", "--role=admin", "--scope=EUR:" + account)
+                .parseLines()
+                .getFirst()
+                .path("token")
+                .asText();
+        writeClientFile(loadClientFile().endpoints().getFirst(), token);
+        String rows = HEADER + "EUR," + account + ",7,0\n";
+
+        CommandRun.runCommand(directory, "accounts", "import", writeFile(rows + "USD," + account + ",5,0\n"))
+                .assertFailure("outside the token's scope; no account was opened");
+        assertThat(CommandRun.runCommand(directory, "accounts", "import", writeFile(rows))
+                        .output())
+                .startsWith("opened 1 accounts");
+        assertThat(CommandRun.runCommand(directory, "accounts", "export")
+                        .assertSuccess()
+                        .output()
+                        .lines()
+                        .skip(1))
+                .containsExactly("EUR," + account + ",7,0,open");
+    }
+
+    @Test
+    void followerWaitsForItsFirstConnection() throws IOException {
+        // A socket that is bound and does not listen refuses connections.
+        try (var socket = new Socket()) {
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+            writeClientFile("127.0.0.1:" + socket.getLocalPort(), "token");
+            var diagnostics = new StringWriter() {
+                @Override
+                public void flush() {
+                    if (toString().lines().count() == 2) {
+                        Thread.currentThread().interrupt();
+                    }
+                }
+            };
+
+            Main.createCommandLine()
+                    .setErr(new PrintWriter(diagnostics))
+                    .execute("-d", directory.toString(), "log", "export", "--follow");
+
+            assertThat(diagnostics.toString().lines().limit(2))
+                    .hasSize(2)
+                    .allMatch(line -> line.startsWith("waiting for the published order"));
+        }
+    }
+
+    @Test
+    void lostOutputFailsTheCommand() throws IOException {
+        var output = new PrintWriter(new StringWriter());
+        output.close();
+        var diagnostics = new StringWriter();
+
+        int exitCode = Main.createCommandLine()
+                .setOut(output)
+                .setErr(new PrintWriter(diagnostics))
+                .execute(
+                        "-d",
+                        SharedCluster.getDirectory().toString(),
+                        "accounts",
+                        "import",
+                        writeFile(HEADER).toString());
+
+        new CommandRun(exitCode, "", diagnostics.toString()).assertFailure("cannot write to standard output");
+    }
+
+    @Test
     void wrongArgumentsGetOneLineThatNamesTheCause() {
         runCommand("balance", "USD-1").assertFailure("expected an account such as USD:1001");
         runCommand("balance", "XXX:1").assertFailure("ledger 'XXX' does not exist");
@@ -221,6 +296,17 @@ class ClientCommandsTest {
 
     private static List<String> getTexts(List<JsonNode> objects, String field) {
         return objects.stream().map(object -> object.path(field).asText()).toList();
+    }
+
+    private static ClientConfig loadClientFile() throws IOException {
+        return ClientConfig.load(SharedCluster.getDirectory().resolve("client.toml"));
+    }
+
+    private void writeClientFile(String endpoint, String token) throws IOException {
+        Files.writeString(
+                directory.resolve("client.toml"),
+                "endpoints = ['%s']\ntoken = '%s'\nca_file = '%s'\n"
+                        .formatted(endpoint, token, loadClientFile().caFile()));
     }
 
     private Path writeFile(String text) throws IOException {
