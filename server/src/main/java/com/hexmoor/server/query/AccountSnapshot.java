@@ -1,171 +1,182 @@
 package com.hexmoor.server.query;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ScopeRange;
-import com.hexmoor.server.storage.AccountVisitor;
-import java.util.ArrayDeque;
+import com.hexmoor.server.engine.rules.AccountTerms;
+import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.function.UnaryOperator;
+import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable copy of a ledger's accounts, as varint-encoded sorted runs that each page merges. This takes about ten
- * bytes an account and no large array.
+ * A ledger's accounts at one position, sorted by number: all those in some ranges, up to a last number. It is immutable after
+ * {@link #undoOperations} or {@link #redoOperations}.
  */
 final class AccountSnapshot {
-    private static final int ROWS_PER_RUN = 1 << 16;
-    private static final int ROWS_PER_SAMPLE = 64;
-
-    /** Sorted rows, with the number and offset of every ROWS_PER_SAMPLE-th. */
-    private record Run(byte[] bytes, long[] sampleNumbers, int[] sampleOffsets) {}
+    /** The state of a row whose account was opened after the position. */
+    private static final byte OPENED_LATER = -1;
 
     private final long position;
-    private final List<Run> runs = new ArrayList<>();
+    private final List<ScopeRange> ranges;
+    private final long[] numbers;
+    private final long[] balances;
+    private final long[] overdraftLimits;
+    private final byte[] states;
+    /** The rows before this index come from an earlier pass, and are already at the position. */
+    private final int firstCollectedRow;
 
-    /** Receives unordered accounts on the node thread. */
-    static final class Collector implements AccountVisitor {
-        private final ArrayDeque<byte[]> buffers = new ArrayDeque<>();
-        private final ByteWriter buffer = new ByteWriter();
-        private int rowCount;
+    private int rowCount;
+    private long lastAccount;
+    private boolean isFromCheckpoint;
 
-        @Override
-        public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-            writeRow(buffer, number, balance, overdraftLimit, state);
-            if (++rowCount % ROWS_PER_RUN == 0) {
-                buffers.add(buffer.toByteArray());
-                buffer.clear();
-            }
-        }
-    }
-
-    /** Consumes the collected accounts, which reach position through the visitor that adjustment returns. */
-    AccountSnapshot(long position, Collector collector, UnaryOperator<AccountVisitor> adjustment) {
+    /** earlier, if any, has the accounts before those of collector. */
+    AccountSnapshot(long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
         this.position = position;
-        collector.buffers.add(collector.buffer.toByteArray());
-        var sorter = new RunSorter(Math.min(collector.rowCount, ROWS_PER_RUN));
-        AccountVisitor visitor = adjustment.apply(sorter);
-        while (!collector.buffers.isEmpty()) {
-            var row = new RowCursor(new ByteReader(collector.buffers.remove()));
-            while (row.readNext()) {
-                visitor.visitAccount(row.number, row.balance, row.overdraftLimit, row.state);
+        ranges = collector.ranges;
+        firstCollectedRow = earlier == null ? 0 : earlier.rowCount;
+        int capacity = firstCollectedRow + collector.finishRows();
+        numbers = earlier == null ? new long[capacity] : Arrays.copyOf(earlier.numbers, capacity);
+        balances = earlier == null ? new long[capacity] : Arrays.copyOf(earlier.balances, capacity);
+        overdraftLimits = earlier == null ? new long[capacity] : Arrays.copyOf(earlier.overdraftLimits, capacity);
+        states = earlier == null ? new byte[capacity] : Arrays.copyOf(earlier.states, capacity);
+        lastAccount = collector.getLastAccount();
+        rowCount = firstCollectedRow;
+        collector.visitRows((number, _, _, _) -> numbers[rowCount++] = number);
+        Arrays.sort(numbers, firstCollectedRow, rowCount);
+        collector.visitRows((number, balance, overdraftLimit, state) -> {
+            int row = findCollectedRow(number);
+            balances[row] = balance;
+            setTerms(row, overdraftLimit, state);
+        });
+    }
+
+    /** Takes collector's accounts from capturedPosition back to the position. */
+    void undoOperations(HistoryScanner scanner, int ledger, long capturedPosition, AccountCollector collector) {
+        var updatedRows = new BitSet();
+        var omittedCount = new MutableLong(collector.getOmittedCount());
+        UndoLog.visitAppliedOperations(scanner, position, capturedPosition, (record, operation) -> {
+            addLegs(operation, ledger, -1);
+            if (operation.type == Operation.OPEN_ACCOUNT) {
+                int row = findCollectedRow(operation.account);
+                if (row >= 0) {
+                    updatedRows.set(row);
+                    states[row] = OPENED_LATER;
+                } else if (operation.account > lastAccount && collector.isSelected(operation.account)) {
+                    omittedCount.decrement();
+                }
+            } else if (operation.type == Operation.UPDATE_ACCOUNT) {
+                int row = findCollectedRow(operation.account);
+                if (row >= 0 && !updatedRows.get(row)) {
+                    updatedRows.set(row);
+                    AccountTerms terms = AccountTerms.decode(record.previousTerms);
+                    setTerms(row, terms.overdraftLimit(), terms.state());
+                }
             }
-            runs.add(sorter.drainRun());
+        });
+        // If every omitted account was opened later, no further pass is needed.
+        lastAccount = omittedCount.get() == 0 ? Long.MAX_VALUE : lastAccount;
+        int keptCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (states[row] != OPENED_LATER) {
+                numbers[keptCount] = numbers[row];
+                balances[keptCount] = balances[row];
+                setTerms(keptCount++, overdraftLimits[row], states[row]);
+            }
         }
+        rowCount = keptCount;
     }
 
-    long getPosition() {
-        return position;
+    /** Takes the collected accounts, which include those opened since, from checkpointPosition forward to the position. */
+    void redoOperations(HistoryScanner scanner, int ledger, long checkpointPosition) {
+        isFromCheckpoint = true;
+        UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
+            addLegs(operation, ledger, 1);
+            int row = operation.type == Operation.UPDATE_ACCOUNT ? findCollectedRow(operation.account) : -1;
+            if (row >= 0) {
+                AccountTerms terms = new AccountTerms(overdraftLimits[row], states[row])
+                        .applyUpdate(operation.overdraftLimit, operation.state);
+                setTerms(row, terms.overdraftLimit(), terms.state());
+            }
+        });
     }
 
-    /** Returns the first limit accounts in ranges, which ascend and do not overlap. */
-    Reply.Accounts readPage(List<ScopeRange> ranges, int limit) {
+    long getLastAccount() {
+        return lastAccount;
+    }
+
+    /** Returns whether it has all of query's page, and the number at which the next one starts. */
+    boolean canAnswer(Query.Accounts query) {
+        if (query.position() != position || !coversRanges(query.ranges())) {
+            return false;
+        }
+        long count = 0;
+        for (ScopeRange range : query.ranges()) {
+            count += findRowAfter(range.lastAccount()) - findRowAfter(range.firstAccount() - 1);
+            if (range.lastAccount() > lastAccount) {
+                return count > query.limit();
+            }
+        }
+        return true;
+    }
+
+    boolean isFromCheckpoint() {
+        return isFromCheckpoint;
+    }
+
+    /** Returns the first limit accounts in pageRanges, which ascend and do not overlap. */
+    Reply.Accounts readPage(List<ScopeRange> pageRanges, int limit) {
         var accounts = new ArrayList<Reply.Account>();
-        for (ScopeRange range : ranges) {
-            PriorityQueue<RowCursor> cursors = openCursors(range.firstAccount());
-            while (!cursors.isEmpty() && cursors.element().number <= range.lastAccount()) {
-                RowCursor row = cursors.remove();
+        for (ScopeRange range : pageRanges) {
+            int endRow = findRowAfter(range.lastAccount());
+            for (int row = findRowAfter(range.firstAccount() - 1); row < endRow; row++) {
                 if (accounts.size() == limit) {
-                    return new Reply.Accounts(position, accounts, row.number);
+                    return new Reply.Accounts(position, accounts, numbers[row]);
                 }
-                accounts.add(new Reply.Account(row.number, row.balance, row.overdraftLimit, row.state));
-                if (row.readNext()) {
-                    cursors.add(row);
-                }
+                accounts.add(new Reply.Account(numbers[row], balances[row], overdraftLimits[row], states[row]));
             }
         }
         return new Reply.Accounts(position, accounts, -1);
     }
 
-    private PriorityQueue<RowCursor> openCursors(long firstAccount) {
-        var cursors = new PriorityQueue<RowCursor>((left, right) -> Long.compare(left.number, right.number));
-        for (Run run : runs) {
-            int found = Arrays.binarySearch(run.sampleNumbers, firstAccount);
-            int sample = found >= 0 ? found : -found - 2;
-            var in = new ByteReader(run.bytes);
-            in.skip(sample < 0 ? 0 : run.sampleOffsets[sample]);
-            var row = new RowCursor(in);
-            while (row.readNext()) {
-                if (row.number >= firstAccount) {
-                    cursors.add(row);
-                    break;
-                }
+    private boolean coversRanges(List<ScopeRange> others) {
+        int index = 0;
+        for (ScopeRange other : others) {
+            while (index < ranges.size() && ranges.get(index).lastAccount() < other.lastAccount()) {
+                index++;
             }
-        }
-        return cursors;
-    }
-
-    private static void writeRow(ByteWriter out, long number, long balance, long overdraftLimit, int state) {
-        out.writeVarint(number)
-                .writeSignedVarint(balance)
-                .writeVarint(overdraftLimit)
-                .writeByte(state);
-    }
-
-    private static final class RowCursor {
-        final ByteReader in;
-        long number;
-        long balance;
-        long overdraftLimit;
-        int state;
-
-        RowCursor(ByteReader in) {
-            this.in = in;
-        }
-
-        boolean readNext() {
-            if (!in.hasRemaining()) {
+            if (index == ranges.size() || ranges.get(index).firstAccount() > other.firstAccount()) {
                 return false;
             }
-            number = in.readVarint();
-            balance = in.readSignedVarint();
-            overdraftLimit = in.readVarint();
-            state = in.readByte();
-            return true;
+        }
+        return true;
+    }
+
+    private void addLegs(Operation operation, int ledger, int sign) {
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            int row = operation.legLedgers[leg] == ledger ? findCollectedRow(operation.legAccounts[leg]) : -1;
+            if (row >= 0) {
+                balances[row] += sign * operation.legAmounts[leg];
+            }
         }
     }
 
-    private static final class RunSorter implements AccountVisitor {
-        final long[] numbers;
-        final long[] balances;
-        final long[] overdraftLimits;
-        final byte[] states;
-        final ByteWriter out = new ByteWriter();
-        int rowCount;
+    private void setTerms(int row, long overdraftLimit, int state) {
+        overdraftLimits[row] = overdraftLimit;
+        states[row] = (byte) state;
+    }
 
-        RunSorter(int capacity) {
-            numbers = new long[capacity];
-            balances = new long[capacity];
-            overdraftLimits = new long[capacity];
-            states = new byte[capacity];
-        }
+    /** Returns a negative number if this pass has no row for the account. */
+    private int findCollectedRow(long number) {
+        boolean isOutside =
+                rowCount == firstCollectedRow || number < numbers[firstCollectedRow] || number > lastAccount;
+        return isOutside ? -1 : Arrays.binarySearch(numbers, firstCollectedRow, rowCount, number);
+    }
 
-        @Override
-        public void visitAccount(long number, long balance, long overdraftLimit, int state) {
-            numbers[rowCount] = number;
-            balances[rowCount] = balance;
-            overdraftLimits[rowCount] = overdraftLimit;
-            states[rowCount++] = (byte) state;
-        }
-
-        Run drainRun() {
-            int[] order = RadixSort.sortIndexes(numbers, rowCount);
-            var sampleNumbers = new long[Math.ceilDiv(rowCount, ROWS_PER_SAMPLE)];
-            var sampleOffsets = new int[sampleNumbers.length];
-            out.clear();
-            for (int index = 0; index < rowCount; index++) {
-                int row = order[index];
-                if (index % ROWS_PER_SAMPLE == 0) {
-                    sampleNumbers[index / ROWS_PER_SAMPLE] = numbers[row];
-                    sampleOffsets[index / ROWS_PER_SAMPLE] = out.getLength();
-                }
-                writeRow(out, numbers[row], balances[row], overdraftLimits[row], states[row]);
-            }
-            rowCount = 0;
-            return new Run(out.toByteArray(), sampleNumbers, sampleOffsets);
-        }
+    private int findRowAfter(long number) {
+        return Math.abs(Arrays.binarySearch(numbers, 0, rowCount, number) + 1);
     }
 }

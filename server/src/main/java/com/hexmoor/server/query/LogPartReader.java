@@ -34,6 +34,8 @@ final class LogPartReader {
 
     /** A listed original takes about 100 bytes, so one part uses under 0.2% of the heap for them. */
     private static final int HEAP_BYTES_PER_ORIGINAL = 64 << 10;
+    /** With fewer on a small heap, a log of old repeats would take a round trip to every ledger for almost each of them. */
+    private static final int MIN_ORIGINAL_COUNT = 256;
 
     private final NodeRuntime runtime;
     private final ReplicaView view;
@@ -66,7 +68,7 @@ final class LogPartReader {
         this.fromPosition = fromPosition;
         this.toPosition = toPosition;
         this.onUnavailable = onUnavailable;
-        maxOriginalCount = runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL;
+        maxOriginalCount = Math.max(MIN_ORIGINAL_COUNT, runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL);
     }
 
     void startReading() {

@@ -1,9 +1,7 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.engine.rules.AccountTerms;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -16,8 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class PastAccounts {
     /** A statement sums this many summaries faster than it reads a checkpoint. */
     private static final int MAX_SUMMED_SEGMENTS = 8;
+    /** Bounds the history that a query of a named node can make it undo, in checkpoint intervals. */
+    private static final int MAX_NAMED_INTERVALS = 16;
 
     private final int ledger;
     private final CommonCheckpoints checkpoints;
@@ -45,34 +44,29 @@ final class PastAccounts {
         return archive == null ? null : new PastAccounts(runtime, ledger, archive);
     }
 
-    /** Returns whether a checkpoint is nearer to position than the current accounts are. */
-    boolean isOld(long position, long executedPosition) {
-        return executedPosition - position > intervalPositions;
+    /**
+     * Returns whether query should start at a checkpoint, because that is nearer than the current accounts. A query names a
+     * node to verify that node's own accounts, so it starts at those for much longer.
+     */
+    boolean isOld(Query query, long executedPosition) {
+        return (executedPosition - query.position()) / (query.namesNode() ? MAX_NAMED_INTERVALS : 1)
+                > intervalPositions;
     }
 
-    AccountSnapshot computeSnapshot(HistoryScanner scanner, long position) {
+    /** Returns the accounts of earlier, if any, and those that collector keeps. */
+    AccountSnapshot computeSnapshot(
+            HistoryScanner scanner, long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
         long checkpointPosition = checkpoints.findAtOrBefore(position);
-        var collector = new AccountSnapshot.Collector();
         checkpoints.readAccounts(checkpointPosition, collector);
-        var netAmounts = new NetAmounts();
-        var updates = new Long2ObjectHashMap<AccountTerms>();
-        var unchanged = new AccountTerms(Operation.UNCHANGED, Operation.UNCHANGED);
-        UndoLog.visitAppliedOperations(scanner, checkpointPosition, position, (_, operation) -> {
-            if (operation.type == OperationKind.OPEN_ACCOUNT) {
-                collector.visitAccount(
-                        operation.account, operation.openingBalance, operation.overdraftLimit, operation.state);
-            } else if (operation.type == OperationKind.UPDATE_ACCOUNT) {
-                AccountTerms earlier = updates.getOrDefault(operation.account, unchanged);
-                updates.put(operation.account, earlier.applyUpdate(operation.overdraftLimit, operation.state));
-            }
-            netAmounts.addLegs(operation, ledger, _ -> true);
-        });
-        return new AccountSnapshot(position, collector, target -> (number, balance, overdraftLimit, state) -> {
-            AccountTerms update = updates.getOrDefault(number, unchanged);
-            AccountTerms terms =
-                    new AccountTerms(overdraftLimit, state).applyUpdate(update.overdraftLimit(), update.state());
-            target.visitAccount(number, balance + netAmounts.getAmount(number), terms.overdraftLimit(), terms.state());
-        });
+        visitOpenings(
+                scanner,
+                checkpointPosition,
+                position,
+                opening -> collector.visitAccount(
+                        opening.account, opening.openingBalance, opening.overdraftLimit, opening.state));
+        var snapshot = new AccountSnapshot(position, collector, earlier);
+        snapshot.redoOperations(scanner, ledger, checkpointPosition);
+        return snapshot;
     }
 
     /** A transfer's legs on a ledger sum to zero, so only openings are added. */
@@ -81,9 +75,9 @@ final class PastAccounts {
         var balances = new BalanceSum();
         BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
         var openings = new BalanceSum();
-        visitOpenings(scanner, checkpointPosition, position, openingBalance -> {
-            openings.add(openingBalance);
-            balances.add(openingBalance);
+        visitOpenings(scanner, checkpointPosition, position, opening -> {
+            openings.add(opening.openingBalance);
+            balances.add(opening.openingBalance);
         });
         var total = new Reply.LedgerTotal(
                 ledger, balances.count, balances.toBigInteger(), issued.add(openings.toBigInteger()));
@@ -120,19 +114,20 @@ final class PastAccounts {
         }
     }
 
-    /** Visits the opening balances in (afterPosition, throughPosition]. A summary saves reading the other blocks. */
-    private static void visitOpenings(
-            HistoryScanner scanner, long afterPosition, long throughPosition, LongConsumer visitor) {
+    /** Visits the openings in (afterPosition, throughPosition]. A summary saves reading the other blocks. */
+    private void visitOpenings(
+            HistoryScanner scanner, long afterPosition, long throughPosition, Consumer<Operation> visitor) {
         BiConsumer<HistoryRecord, Operation> filter = (_, operation) -> {
             if (operation.type == Operation.OPEN_ACCOUNT) {
-                visitor.accept(operation.openingBalance);
+                visitor.accept(operation);
             }
         };
         long position = afterPosition;
         while (position < Math.min(throughPosition, scanner.getSealedPosition())) {
             SegmentRange range = scanner.findSealedSegment(position + 1);
             long endPosition = Math.min(throughPosition, range.lastPosition());
-            SegmentSummary.Postings postings = SegmentSummary.readPostings(scanner, range, SegmentSummary.OPENINGS);
+            SegmentSummary.Postings postings =
+                    SegmentSummary.readPostings(scanner, ledger, range, SegmentSummary.OPENINGS);
             if (postings == null) {
                 UndoLog.visitAppliedOperations(scanner, position, endPosition, filter);
             }

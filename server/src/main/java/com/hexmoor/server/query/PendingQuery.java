@@ -24,7 +24,7 @@ final class PendingQuery {
     /** Fixed once the query has requested a permit. */
     boolean readsArchive;
 
-    /** The undecided operation that a lookup has found, or 0. */
+    /** The operation that a lookup has found, if it waits for the outcome or for a permit; otherwise 0. */
     long awaitedPosition;
 
     private final Link link;

@@ -19,6 +19,11 @@ sealed interface Query {
     /** The position that the replica must reach before it answers. */
     long position();
 
+    /** Whether the client has named the replica's node. A gateway of the previous release omits the field. */
+    default boolean namesNode() {
+        return false;
+    }
+
     void encode(ByteWriter out);
 
     static Query decode(ByteReader in) {
@@ -34,8 +39,13 @@ sealed interface Query {
                         in.readSignedVarint(),
                         StatementCursor.decode(in),
                         in.readVarintAsInt());
-            case Accounts.KIND -> new Accounts(position, ScopeRange.decodeList(in), in.readVarintAsInt());
-            case Totals.KIND -> new Totals(position);
+            case Accounts.KIND ->
+                new Accounts(
+                        position,
+                        ScopeRange.decodeList(in),
+                        in.readVarintAsInt(),
+                        in.hasRemaining() && in.readBoolean());
+            case Totals.KIND -> new Totals(position, in.hasRemaining() && in.readBoolean());
             case PositionAt.KIND -> new PositionAt(position, in.readSignedVarint());
             case Log.KIND -> new Log(position, in.readVarint());
             default -> throw new MalformedDataException("unknown query kind=" + kind);
@@ -69,23 +79,23 @@ sealed interface Query {
     }
 
     /** The first accounts in ranges, which ascend and do not overlap, at exactly position. */
-    record Accounts(long position, List<ScopeRange> ranges, int limit) implements Query {
+    record Accounts(long position, List<ScopeRange> ranges, int limit, boolean namesNode) implements Query {
         private static final int KIND = 3;
 
         @Override
         public void encode(ByteWriter out) {
             ScopeRange.encodeList(ranges, out.writeByte(KIND).writeVarint(position));
-            out.writeVarint(limit);
+            out.writeVarint(limit).writeBoolean(namesNode);
         }
     }
 
     /** The ledger's totals at exactly position. */
-    record Totals(long position) implements Query {
+    record Totals(long position, boolean namesNode) implements Query {
         private static final int KIND = 4;
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeVarint(position);
+            out.writeByte(KIND).writeVarint(position).writeBoolean(namesNode);
         }
     }
 

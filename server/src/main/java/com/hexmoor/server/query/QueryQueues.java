@@ -20,6 +20,7 @@ public final class QueryQueues {
     final BackgroundQueue statementQueue;
     final BackgroundQueue snapshotQueue;
     final QueryPermits statementPermits = new QueryPermits(1);
+    final QueryPermits totalsPermits = new QueryPermits(2);
     final QueryPermits logPermits;
 
     // For queries that read the archive, so that a slow one delays no query of local data.
@@ -28,6 +29,8 @@ public final class QueryQueues {
 
     /** For reads of single records, each of which may wait for the archive. */
     final QueuePool recordQueues;
+
+    final QueryPermits recordPermits = new QueryPermits(2 * RECORD_QUEUE_COUNT);
 
     private final List<BackgroundQueue> pageQueues;
     private int pageQueueIndex;

@@ -25,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one query answered by some replica of its ledger. It adds the next replica after a refusal, a closed link or
- * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica.
+ * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica
+ * at once.
  */
 final class QueryRouter {
     private static final long HEDGE_DELAY_NANOS = 100_000_000;
+    /** A replica also reports progress while its disk hangs, so that delays the second replica only this long. */
+    private static final long MAX_PROGRESS_DELAY_NANOS = 2_000_000_000;
+
     private static final long CHECK_INTERVAL_NANOS = 10_000_000;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
@@ -41,6 +45,8 @@ final class QueryRouter {
         final boolean hasAlternatives;
         final List<Link> pendingLinks = new ArrayList<>(1);
         long hedgeNanos;
+        long progressDelayNanos;
+        long maxHedgeNanos;
         Reply.@Nullable Failure refusal;
 
         Call(int ledger, Query query, QueryCaller caller, Consumer<Reply> onReply, List<NodeConfig> nodes) {
@@ -82,6 +88,8 @@ final class QueryRouter {
             return;
         }
         var call = new Call(ledger, query, caller, onReply, nodes);
+        long timeoutNanos = caller.deadlineNanos() - runtime.getNanoTime();
+        call.progressDelayNanos = Math.clamp(timeoutNanos / 4, HEDGE_DELAY_NANOS, MAX_PROGRESS_DELAY_NANOS);
         calls.put(++lastRequestId, call);
         tryNextReplica(lastRequestId, call);
     }
@@ -93,7 +101,7 @@ final class QueryRouter {
             return;
         }
         if (!in.hasRemaining()) {
-            call.hedgeNanos = runtime.getNanoTime() + HEDGE_DELAY_NANOS;
+            call.hedgeNanos = Math.min(call.maxHedgeNanos, runtime.getNanoTime() + HEDGE_DELAY_NANOS);
             return;
         }
         boolean isPage = call.query instanceof Query.Statement || call.query instanceof Query.Accounts;
@@ -132,6 +140,8 @@ final class QueryRouter {
     private void tryNextReplica(long requestId, Call call) {
         long nowNanos = runtime.getNanoTime();
         call.hedgeNanos = nowNanos + HEDGE_DELAY_NANOS;
+        // The delay quadruples with each replica that already has the query.
+        call.maxHedgeNanos = nowNanos + (call.progressDelayNanos << (2 * call.pendingLinks.size()));
         while (!call.untriedNodes.isEmpty()) {
             Link link = links.getLink(call.untriedNodes.remove().index());
             if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {

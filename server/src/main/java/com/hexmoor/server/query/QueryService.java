@@ -94,7 +94,8 @@ public final class QueryService {
         var query = new Query.Accounts(
                 position,
                 selectRanges(scope, request.ledger(), request.firstAccount()),
-                Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS));
+                Math.clamp(request.limit(), 1, FrameLimits.MAX_ITEMS),
+                !request.nodeId().isEmpty());
         send(request.ledger(), request.nodeId(), query, caller, onReply);
     }
 
@@ -108,7 +109,8 @@ public final class QueryService {
                         .map(node -> node.ledgers().stream().sorted().toList())
                         .findFirst()
                         .orElseGet(this::listLedgers);
-        sendToAll(ledgers, request.nodeId(), new Query.Totals(position), caller, onReply, replies -> {
+        var query = new Query.Totals(position, !request.nodeId().isEmpty());
+        sendToAll(ledgers, request.nodeId(), query, caller, onReply, replies -> {
             List<Reply.LedgerTotal> totals = replies.stream()
                     .flatMap(reply -> ((Reply.Totals) reply).ledgers().stream())
                     .toList();

@@ -14,10 +14,10 @@ import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import com.hexmoor.server.storage.ids.IdIndex;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,9 @@ public final class ReplicaQueries {
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
+    private final SnapshotCache snapshotCache;
     private final SnapshotQueries snapshots;
+    private final SummarySpace summarySpace;
     private final @Nullable PastAccounts pastAccounts;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
 
@@ -44,6 +46,10 @@ public final class ReplicaQueries {
 
     private final TailFilters tailFilters = new TailFilters();
     private final HistoryRecord record = new HistoryRecord();
+    /** The account pages that wait for a snapshot from a checkpoint, of which one is built at a time. */
+    private final ArrayDeque<PendingQuery> checkpointPages = new ArrayDeque<>();
+
+    private boolean isReadingCheckpoint;
     private long nextCheckNanos;
     private long nextProgressNanos;
 
@@ -52,7 +58,9 @@ public final class ReplicaQueries {
         this.view = view;
         this.queues = queues;
         pastAccounts = PastAccounts.create(runtime, view.getLedger(), archive);
-        snapshots = new SnapshotQueries(view, queues);
+        snapshotCache = new SnapshotCache(runtime, view, queues);
+        snapshots = new SnapshotQueries(view, queues, snapshotCache);
+        summarySpace = new SummarySpace(runtime);
     }
 
     /** Accepts a QUERY message after its ledger; {@link #doWork} starts it. */
@@ -81,8 +89,9 @@ public final class ReplicaQueries {
 
     /** Returns when to call again. It throws CorruptDataException if a lookup reads a damaged record. */
     public long doWork(long nowNanos) {
+        summarySpace.doWork(nowNanos, view.getHistory(), queues.statementQueue);
         if (pendingQueries.isEmpty()) {
-            return snapshots.doWork(nowNanos);
+            return advanceSnapshots(nowNanos);
         }
         boolean isCheckDue = nowNanos >= nextCheckNanos;
         boolean isProgressDue = nowNanos >= nextProgressNanos;
@@ -110,7 +119,7 @@ public final class ReplicaQueries {
         pendingQueries.removeIf(PendingQuery::isFinished);
         nextCheckNanos = isCheckDue ? nowNanos + CHECK_INTERVAL_NANOS : nextCheckNanos;
         nextProgressNanos = isProgressDue ? nowNanos + PROGRESS_INTERVAL_NANOS : nextProgressNanos;
-        return Math.min(snapshots.doWork(nowNanos), nextCheckNanos);
+        return Math.min(advanceSnapshots(nowNanos), nextCheckNanos);
     }
 
     /** Refuses the pending queries, so that their gateways ask another replica. */
@@ -118,6 +127,14 @@ public final class ReplicaQueries {
         pendingQueries.forEach(
                 pending -> pending.fail(ErrorCode.LEDGER_UNAVAILABLE, describeReplica() + " has closed"));
         pendingQueries.clear();
+    }
+
+    private long advanceSnapshots(long nowNanos) {
+        if (!checkpointPages.isEmpty()) {
+            serveCheckpointPages();
+        }
+        snapshots.doWork();
+        return snapshotCache.doWork(nowNanos);
     }
 
     private boolean isComputing(PendingQuery pending, long nowNanos) {
@@ -179,37 +196,60 @@ public final class ReplicaQueries {
         StatementCursor start = pastAccounts != null && readsArchive
                 ? pastAccounts.findStatementStart(scanner, statement, readPosition)
                 : statement.cursor();
-        return new StatementReader(scanner, tailFilters, view.getLedger(), statement, readPosition).readPage(start);
+        return new StatementReader(scanner, tailFilters, summarySpace, view.getLedger(), statement, readPosition)
+                .readPage(start);
     }
 
-    /** If the archive fails and the later history is all local, undoing that gives the answer instead. */
     private void answerFromCheckpoint(PendingQuery pending, PastAccounts past) {
-        History history = view.getHistory();
-        long position = pending.query.position();
-        Consumer<HistoryUnavailableException> onUnavailable = cause -> {
-            if (position >= history.getLocalPosition()) {
-                snapshots.add(pending);
-            } else {
-                failUnavailable(pending, cause);
-            }
-        };
         if (pending.query instanceof Query.Totals) {
-            history.scan(
-                    queues.archiveQueues.chooseQueue(),
-                    scanner -> pending.encodeAnswer(() -> past.computeTotals(scanner, position)),
-                    pending::finish,
-                    onUnavailable);
-        } else if (!snapshots.serveFromCache(pending, runtime.getNanoTime())) {
-            Consumer<AccountSnapshot> onComputed = snapshot -> {
-                snapshots.addToCache(snapshot, runtime.getNanoTime());
-                snapshots.serveFromCache(pending, runtime.getNanoTime());
-            };
-            history.scan(
-                    queues.archiveQueues.chooseQueue(),
-                    scanner ->
-                            Optional.ofNullable(pending.isFinished() ? null : past.computeSnapshot(scanner, position)),
-                    snapshot -> snapshot.ifPresent(onComputed),
-                    onUnavailable);
+            view.getHistory()
+                    .scan(
+                            queues.archiveQueues.chooseQueue(),
+                            scanner ->
+                                    pending.encodeAnswer(() -> past.computeTotals(scanner, pending.query.position())),
+                            pending::finish,
+                            cause -> answerWithoutArchive(pending, cause));
+        } else {
+            checkpointPages.add(pending);
+        }
+    }
+
+    private void serveCheckpointPages() {
+        checkpointPages.removeIf(pending -> pending.isFinished() || snapshotCache.servePage(pending));
+        if (!isReadingCheckpoint && !checkpointPages.isEmpty()) {
+            isReadingCheckpoint = true;
+            startCheckpointPass(checkpointPages.remove(), Objects.requireNonNull(pastAccounts), null);
+        }
+    }
+
+    private void startCheckpointPass(PendingQuery pending, PastAccounts past, @Nullable AccountSnapshot earlier) {
+        var query = (Query.Accounts) pending.query;
+        AccountCollector collector = snapshotCache.createCollector(query, earlier);
+        view.getHistory()
+                .scan(
+                        queues.archiveQueues.chooseQueue(),
+                        scanner -> past.computeSnapshot(scanner, query.position(), collector, earlier),
+                        snapshot -> {
+                            if (snapshot.canAnswer(query)) {
+                                isReadingCheckpoint = false;
+                                snapshotCache.addSnapshot(snapshot);
+                                snapshotCache.servePage(pending);
+                            } else {
+                                startCheckpointPass(pending, past, snapshot);
+                            }
+                        },
+                        cause -> {
+                            isReadingCheckpoint = false;
+                            answerWithoutArchive(pending, cause);
+                        });
+    }
+
+    /** If the later history is all local, undoing that gives the answer instead. */
+    private void answerWithoutArchive(PendingQuery pending, HistoryUnavailableException cause) {
+        if (pending.query.position() >= view.getHistory().getLocalPosition()) {
+            snapshots.add(pending);
+        } else {
+            failUnavailable(pending, cause);
         }
     }
 
@@ -226,8 +266,7 @@ public final class ReplicaQueries {
                                 || (PastAccounts.mayStartAtCheckpoint(statement)
                                         && history.getByteCount() > MAX_SUMMED_BYTES);
                     case Query.Accounts _, Query.Totals _ ->
-                        query.position() < localPosition
-                                || pastAccounts.isOld(query.position(), view.getExecutedPosition());
+                        query.position() < localPosition || pastAccounts.isOld(query, view.getExecutedPosition());
                 };
     }
 
@@ -262,7 +301,7 @@ public final class ReplicaQueries {
     }
 
     private void startLookup(PendingQuery pending, Query.Lookup lookup) {
-        view.lookUpId(lookup.principal(), lookup.idHigh(), lookup.idLow(), position -> {
+        view.lookUpId(lookup.principal(), lookup.idHigh(), lookup.idLow(), pending::isFinished, position -> {
             if (position == IdIndex.NOT_FOUND) {
                 pending.fail(ErrorCode.NOT_FOUND, "the principal has not used this id on ledger=" + getLedgerCode());
             } else if (position == IdIndex.UNAVAILABLE) {
@@ -279,6 +318,10 @@ public final class ReplicaQueries {
         boolean isDecided = position <= view.getDecidedPosition();
         pending.awaitedPosition = 0;
         if (isDecided && !history.isInMemory(position)) {
+            if (position <= history.getLocalPosition() && !queues.recordPermits.tryAcquire(pending)) {
+                pending.awaitedPosition = position;
+                return;
+            }
             answerInBackground(
                     pending,
                     position > history.getLocalPosition()

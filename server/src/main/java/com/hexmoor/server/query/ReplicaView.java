@@ -3,6 +3,7 @@ package com.hexmoor.server.query;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
 import java.math.BigInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** What queries need from a ledger replica. Methods and callbacks run on the node thread. */
@@ -18,7 +19,12 @@ public interface ReplicaView {
     long getDecidedPosition();
 
     /** See {@link com.hexmoor.server.storage.ids.IdIndex#lookUp}. */
-    void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult);
+    void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult);
+
+    long getAccountCount();
+
+    /** Returns the heap that the replica's account snapshots may take together. */
+    long getSnapshotBytes();
 
     /**
      * Takes a snapshot at the current executed position without pausing execution. visitor sees each account once,

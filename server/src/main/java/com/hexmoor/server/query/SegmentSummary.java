@@ -37,6 +37,10 @@ public final class SegmentSummary {
      */
     record Postings(long netAmount, ByteReader blockDeltas) {}
 
+    private interface RowVisitor {
+        void visitRow(long account, int block, long amount);
+    }
+
     /** Reads the entries of a summary block or of a run. */
     private static final class EntryReader {
         final int runIndex;
@@ -96,8 +100,8 @@ public final class SegmentSummary {
     private SegmentSummary() {}
 
     /** Returns null if the segment has no valid summary. */
-    static @Nullable Postings readPostings(HistoryScanner scanner, SegmentRange range, long account) {
-        try (HistorySummaryFile file = scanner.openSummary(range.number())) {
+    static @Nullable Postings readPostings(HistoryScanner scanner, int ledger, SegmentRange range, long account) {
+        try (HistorySummaryFile file = scanner.openSummary(ledger, range)) {
             return file == null ? null : findPostings(file, account);
         }
     }
@@ -127,42 +131,55 @@ public final class SegmentSummary {
     /** Writes the summary of a sealed segment. */
     public static void build(HistoryScanner scanner, int ledger, SegmentRange range, HistorySummaryFile file) {
         var summary = new SegmentSummary();
-        summary.collectRuns(scanner, ledger, range);
+        visitRows(scanner, ledger, range, summary::addRow);
+        summary.finishRun();
         summary.mergeRuns(file);
     }
 
-    private void collectRuns(HistoryScanner scanner, int ledger, SegmentRange range) {
+    /** Reads the whole segment for what its summary would hold for account. */
+    static Postings scanPostings(HistoryScanner scanner, int ledger, SegmentRange range, long account) {
+        var writer = new EntryWriter();
+        visitRows(scanner, ledger, range, (rowAccount, block, amount) -> {
+            if (rowAccount == account) {
+                writer.netAmount += amount;
+                writer.addBlock(block);
+            }
+        });
+        return new Postings(writer.netAmount, new ByteReader(writer.blockDeltas.toByteArray()));
+    }
+
+    private static void visitRows(HistoryScanner scanner, int ledger, SegmentRange range, RowVisitor visitor) {
         var decoder = new RecordDecoder();
+        Operation operation = decoder.operation;
         scanner.seekPosition(range.afterPosition() + 1);
         int block = 0;
         do {
             if (decoder.decodeIfApplied(scanner.record)) {
-                addRows(decoder.operation, ledger, block);
+                if (operation.type == Operation.OPEN_ACCOUNT) {
+                    visitor.visitRow(operation.account, block, operation.openingBalance);
+                    visitor.visitRow(OPENINGS, block, 0);
+                }
+                for (int leg = 0; leg < operation.legCount; leg++) {
+                    if (operation.legLedgers[leg] == ledger) {
+                        visitor.visitRow(operation.legAccounts[leg], block, operation.legAmounts[leg]);
+                    }
+                }
             }
             block += scanner.isAtBlockEnd() ? 1 : 0;
-            if (accounts.size() >= ROWS_PER_RUN) {
-                finishRun();
-            }
         } while (scanner.record.position < range.lastPosition() && scanner.next());
-        finishRun();
-    }
-
-    private void addRows(Operation operation, int ledger, int block) {
-        if (operation.type == Operation.OPEN_ACCOUNT) {
-            addRow(operation.account, block, operation.openingBalance);
-            openings.addBlock(block);
-        }
-        for (int leg = 0; leg < operation.legCount; leg++) {
-            if (operation.legLedgers[leg] == ledger) {
-                addRow(operation.legAccounts[leg], block, operation.legAmounts[leg]);
-            }
-        }
     }
 
     private void addRow(long account, int block, long amount) {
+        if (account == OPENINGS) {
+            openings.addBlock(block);
+            return;
+        }
         accounts.addLong(account);
         blocks.addInt(block);
         amounts.addLong(amount);
+        if (accounts.size() >= ROWS_PER_RUN) {
+            finishRun();
+        }
     }
 
     private void finishRun() {

@@ -5,41 +5,31 @@ import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers totals and account pages at an exact position: it captures the current accounts, one capture at a time, and
- * undoes the later operations. Sorted snapshots stay cached while they are being paged.
+ * undoes the later operations. A capture keeps as many accounts as fit the heap, so a page may take several.
  */
 final class SnapshotQueries {
-    private static final int MAX_CACHED_SNAPSHOTS = 3;
-    private static final long CACHE_NANOS = 30_000_000_000L;
-    private static final long CACHE_AFTER_LAST_PAGE_NANOS = 2_000_000_000;
     private static final long NO_CAPTURE = -1;
 
-    private static final class CachedSnapshot {
-        final AccountSnapshot snapshot;
-        long expiryNanos;
-
-        CachedSnapshot(AccountSnapshot snapshot, long expiryNanos) {
-            this.snapshot = snapshot;
-            this.expiryNanos = expiryNanos;
-        }
-    }
+    /** A totals query whose capture is complete. */
+    private record TotalsScan(PendingQuery pending, CapturedTotals totals, long capturedPosition) {}
 
     private final ReplicaView view;
     private final QueryQueues queues;
     private final ArrayDeque<PendingQuery> waiting = new ArrayDeque<>();
-    private final List<CachedSnapshot> cache = new ArrayList<>();
+    private final List<TotalsScan> totalsScans = new ArrayList<>();
+    private final SnapshotCache cache;
     private boolean isBusy;
     private long capturedPosition = NO_CAPTURE;
     private @Nullable LongConsumer onCaptureDecided;
-    private @Nullable AccountSnapshot builtSnapshot;
 
-    SnapshotQueries(ReplicaView view, QueryQueues queues) {
+    SnapshotQueries(ReplicaView view, QueryQueues queues, SnapshotCache cache) {
+        this.cache = cache;
         this.view = view;
         this.queues = queues;
     }
@@ -54,19 +44,13 @@ final class SnapshotQueries {
         return capturedPosition != NO_CAPTURE;
     }
 
-    long doWork(long nowNanos) {
-        if (builtSnapshot != null) {
-            addToCache(builtSnapshot, nowNanos);
-            builtSnapshot = null;
-        }
-        if (!waiting.isEmpty()) {
-            waiting.removeIf(pending -> pending.isFinished() || serveFromCache(pending, nowNanos));
-        }
+    void doWork() {
+        serveWaitingPages();
         if (!isBusy && !waiting.isEmpty()) {
-            if (waiting.element().query instanceof Query.Totals) {
-                startTotals();
+            if (waiting.element().query instanceof Query.Accounts query) {
+                startPass(query, null);
             } else {
-                startSnapshot(waiting.element().query.position());
+                startTotals();
             }
         }
         if (onCaptureDecided != null && isWaitingForDecisions() && view.getDecidedPosition() >= capturedPosition) {
@@ -74,76 +58,48 @@ final class SnapshotQueries {
             onCaptureDecided = null;
             capturedPosition = NO_CAPTURE;
         }
-        long deadlineNanos = Long.MAX_VALUE;
-        for (int index = cache.size() - 1; index >= 0; index--) {
-            if (cache.get(index).expiryNanos <= nowNanos) {
-                cache.remove(index);
-            } else {
-                deadlineNanos = Math.min(deadlineNanos, cache.get(index).expiryNanos);
-            }
-        }
-        return deadlineNanos;
-    }
-
-    void addToCache(AccountSnapshot snapshot, long nowNanos) {
-        evictIfFull();
-        cache.add(new CachedSnapshot(snapshot, nowNanos + CACHE_NANOS));
-    }
-
-    boolean serveFromCache(PendingQuery pending, long nowNanos) {
-        for (CachedSnapshot cached : cache) {
-            if (pending.query instanceof Query.Accounts query && cached.snapshot.getPosition() == query.position()) {
-                cached.expiryNanos = nowNanos + CACHE_NANOS;
-                var isLastPage = new boolean[1];
-                queues.choosePageQueue()
-                        .compute(
-                                () -> pending.encodeAnswer(() -> {
-                                    var page = cached.snapshot.readPage(query.ranges(), query.limit());
-                                    isLastPage[0] = page.nextAccount() < 0;
-                                    return page;
-                                }),
-                                message -> {
-                                    if (isLastPage[0]) {
-                                        cached.expiryNanos = nowNanos + CACHE_AFTER_LAST_PAGE_NANOS;
-                                    }
-                                    pending.finish(message);
-                                });
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private void evictIfFull() {
-        if (cache.size() == MAX_CACHED_SNAPSHOTS) {
-            cache.sort(Comparator.comparingLong(cached -> cached.expiryNanos));
-            cache.removeFirst();
+        if (!totalsScans.isEmpty()) {
+            totalsScans.removeIf(scan -> scan.pending.isFinished() || tryStartScan(scan));
         }
     }
 
-    private void startSnapshot(long position) {
-        evictIfFull();
+    private void serveWaitingPages() {
+        if (!waiting.isEmpty()) {
+            waiting.removeIf(pending -> pending.isFinished() || cache.servePage(pending));
+        }
+    }
+
+    /** The passes continue after a timeout, so that the retry finds its page in the cache. */
+    private void startPass(Query.Accounts query, @Nullable AccountSnapshot earlier) {
         int ledger = view.getLedger();
-        var collector = new AccountSnapshot.Collector();
+        AccountCollector collector = cache.createCollector(query, earlier);
         startCapture(
                 collector,
                 captured -> view.getHistory()
                         .scan(
                                 queues.snapshotQueue,
-                                scanner -> new AccountSnapshot(
-                                        position,
-                                        collector,
-                                        new UndoLog(scanner, ledger, position, captured)::createVisitor),
-                                snapshot -> {
-                                    builtSnapshot = snapshot;
-                                    isBusy = false;
+                                scanner -> {
+                                    var snapshot = new AccountSnapshot(query.position(), collector, earlier);
+                                    snapshot.undoOperations(scanner, ledger, captured, collector);
+                                    return snapshot;
                                 },
+                                snapshot -> finishPass(query, snapshot),
                                 cause -> {
                                     waiting.stream()
-                                            .filter(pending -> pending.query.position() == position)
+                                            .filter(pending -> pending.query.position() == query.position())
                                             .forEach(pending -> fail(pending, cause));
                                     isBusy = false;
                                 }));
+    }
+
+    private void finishPass(Query.Accounts query, AccountSnapshot snapshot) {
+        if (snapshot.canAnswer(query)) {
+            isBusy = false;
+            cache.addSnapshot(snapshot);
+            serveWaitingPages();
+        } else {
+            startPass(query, snapshot);
+        }
     }
 
     /** Answers every waiting totals query from one capture. */
@@ -155,16 +111,24 @@ final class SnapshotQueries {
         var totals = new CapturedTotals(view.getLedger(), view.getIssued(), view.getExecutedPosition());
         startCapture(totals, captured -> {
             isBusy = false;
-            for (PendingQuery pending : group) {
-                view.getHistory()
-                        .scan(
-                                queues.snapshotQueue,
-                                scanner -> pending.encodeAnswer(
-                                        () -> totals.computeTotals(scanner, pending.query.position(), captured)),
-                                pending::finish,
-                                cause -> fail(pending, cause));
-            }
+            group.forEach(pending -> totalsScans.add(new TotalsScan(pending, totals, captured)));
         });
+    }
+
+    private boolean tryStartScan(TotalsScan scan) {
+        PendingQuery pending = scan.pending;
+        // A query for which the archive has failed still has its permit for the archive.
+        if (!pending.readsArchive && !queues.totalsPermits.tryAcquire(pending)) {
+            return false;
+        }
+        view.getHistory()
+                .scan(
+                        queues.snapshotQueue,
+                        scanner -> pending.encodeAnswer(() ->
+                                scan.totals.computeTotals(scanner, pending.query.position(), scan.capturedPosition)),
+                        pending::finish,
+                        cause -> fail(pending, cause));
+        return true;
     }
 
     private static void fail(PendingQuery pending, HistoryUnavailableException cause) {

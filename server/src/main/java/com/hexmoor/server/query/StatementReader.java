@@ -4,11 +4,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.storage.history.HistorySummaryFile;
 import com.hexmoor.server.storage.history.SegmentRange;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +24,7 @@ final class StatementReader {
 
     private final HistoryScanner scanner;
     private final TailFilters tailFilters;
+    private final SummarySpace summarySpace;
     private final int ledger;
     private final Query.Statement query;
     private final long readPosition;
@@ -38,9 +39,15 @@ final class StatementReader {
 
     /** Every operation through readPosition must be decided. */
     StatementReader(
-            HistoryScanner scanner, TailFilters tailFilters, int ledger, Query.Statement query, long readPosition) {
+            HistoryScanner scanner,
+            TailFilters tailFilters,
+            SummarySpace summarySpace,
+            int ledger,
+            Query.Statement query,
+            long readPosition) {
         this.scanner = scanner;
         this.tailFilters = tailFilters;
+        this.summarySpace = summarySpace;
         this.ledger = ledger;
         this.query = query;
         this.readPosition = readPosition;
@@ -113,21 +120,28 @@ final class StatementReader {
 
     private SegmentSummary.Postings loadPostings(SegmentRange range) {
         pageCost += range.lastPosition() <= scanner.getLocalPosition() ? ARCHIVE_READ_COST : 1;
-        SegmentSummary.Postings stored = SegmentSummary.readPostings(scanner, range, query.account());
+        SegmentSummary.Postings stored = SegmentSummary.readPostings(scanner, ledger, range, query.account());
         if (stored != null) {
             return stored;
         }
         pageCost += BUILD_COST;
-        try (HistorySummaryFile file = scanner.createSummary(range.number())) {
+        SegmentSummary.Postings built = summarySpace.hasSpace(scanner.getSegmentBytes()) ? storeSummary(range) : null;
+        return built != null ? built : SegmentSummary.scanPostings(scanner, ledger, range, query.account());
+    }
+
+    /** Returns null if the summary could not be written. */
+    private SegmentSummary.@Nullable Postings storeSummary(SegmentRange range) {
+        try (HistorySummaryFile file = scanner.createSummary(ledger, range)) {
+            summarySpace.recordCreation();
             SegmentSummary.build(scanner, ledger, range, file);
             SegmentSummary.Postings postings = SegmentSummary.findPostings(file, query.account());
-            if (postings == null) {
-                throw new CorruptDataException("the new summary of segment=" + range.number() + " fails its checksum");
-            }
-            if (file.isOnlyArchived()) {
+            if (postings != null && file.isOnlyArchived()) {
                 file.upload();
             }
             return postings;
+        } catch (UncheckedIOException diskFailure) {
+            // A failure to read the segment recurs in the scan.
+            return null;
         }
     }
 

@@ -19,15 +19,6 @@ public final class UndoLog {
     private final Long2ObjectHashMap<AccountTerms> earlierTerms = new Long2ObjectHashMap<>();
     private final LongHashSet openedAccounts = new LongHashSet();
 
-    /** Reads the operations in (afterPosition, toPosition], which must be decided. */
-    UndoLog(HistoryScanner scanner, int ledger, long afterPosition, long toPosition) {
-        visitAppliedOperations(
-                scanner,
-                afterPosition,
-                toPosition,
-                (record, operation) -> addOperation(ledger, _ -> true, record, operation));
-    }
-
     private UndoLog() {}
 
     /**

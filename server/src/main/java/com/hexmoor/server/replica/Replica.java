@@ -30,6 +30,7 @@ import com.hexmoor.server.storage.history.HistoryMaintenance;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class Replica implements ReplicaView {
     private final int ledger;
     private final CheckpointStore checkpoints;
     private final History history;
+    private final HeapBudget.Share memory;
     private final HistoryServer historyServer;
     final InputRunner input;
     /** Null without an archive. */
@@ -73,7 +75,7 @@ final class Replica implements ReplicaView {
             LoadedCheckpoint loaded) {
 
         this.ledger = ledger;
-        HeapBudget.Share memory = services.memory().getShare(ledger);
+        memory = services.memory().getShare(ledger);
 
         checkpoints = loaded.store();
         Checkpointer.Metadata metadata = loaded.metadata();
@@ -243,8 +245,18 @@ final class Replica implements ReplicaView {
     }
 
     @Override
-    public void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult) {
-        idIndex.lookUp(engine.createIdKey(principal, idHigh, idLow), onResult);
+    public void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult) {
+        idIndex.lookUp(engine.createIdKey(principal, idHigh, idLow), isCancelled, onResult);
+    }
+
+    @Override
+    public long getAccountCount() {
+        return engine.getAccountCount();
+    }
+
+    @Override
+    public long getSnapshotBytes() {
+        return memory.getSnapshotBytes();
     }
 
     @Override

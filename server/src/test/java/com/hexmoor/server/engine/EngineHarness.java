@@ -97,7 +97,7 @@ final class EngineHarness {
 
     int readStoredOutcome(long id) {
         var record = new HistoryRecord();
-        idIndex.lookUp(engine.createIdKey(PRINCIPAL, 0, id), position -> history.read(position, record));
+        idIndex.lookUp(engine.createIdKey(PRINCIPAL, 0, id), () -> false, position -> history.read(position, record));
         return record.outcome;
     }
 }

@@ -1,6 +1,7 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountVisitor;
@@ -13,14 +14,18 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
 final class ModelReplica implements ReplicaView {
     final ReplicaQueries queries;
     int captureCount;
+    long snapshotBytes = 1 << 20;
     /** The position whose outcome is never stored, as after a flipped bit. */
     long lostOutcomePosition;
+    /** Whether a duplicate's outcome must be read from its original's record. */
+    boolean storesRepeats;
 
     private final ModelLog log;
     private final int ledger;
@@ -56,7 +61,8 @@ final class ModelReplica implements ReplicaView {
         while (decidedPosition < newDecidedPosition) {
             ModelLog.Item item = log.items.get((int) decidedPosition++);
             if (positions.contains(item.position()) && item.position() != lostOutcomePosition) {
-                history.setOutcomeAt(item.position(), item.outcome());
+                boolean isRepeat = storesRepeats && item.originalPosition() != 0;
+                history.setOutcomeAt(item.position(), isRepeat ? Outcome.REPEAT : item.outcome());
             }
         }
     }
@@ -87,7 +93,7 @@ final class ModelReplica implements ReplicaView {
 
     /** The model's ids are the positions of their first use. */
     @Override
-    public void lookUpId(long principal, long idHigh, long idLow, LongConsumer onResult) {
+    public void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult) {
         onResult.accept(principal == ModelLog.PRINCIPAL && positions.contains(idLow) ? idLow : IdIndex.NOT_FOUND);
     }
 
@@ -100,6 +106,16 @@ final class ModelReplica implements ReplicaView {
             visitor.visitAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
         }
         onCaptured.accept(executedPosition);
+    }
+
+    @Override
+    public long getAccountCount() {
+        return log.computeAccounts(ledger, executedPosition).size();
+    }
+
+    @Override
+    public long getSnapshotBytes() {
+        return snapshotBytes;
     }
 
     @Override

@@ -10,19 +10,24 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.storage.DiskReserve;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares every kind of answer with a naive replay of the log. */
 class QueryAnswersTest {
     private static final int LEDGER_COUNT = 3;
     private static final int ITEM_COUNT = 3000;
+    private static final Map<String, String> ARCHIVE_SETTINGS =
+            Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "256");
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("hexmoor.seedCount", 12));
@@ -33,6 +38,21 @@ class QueryAnswersTest {
     void logPagesFormThePublishedOrder(long seed) {
         QueryCluster cluster = startCluster(seed);
         checkLog(cluster, 1 + new Random(seed).nextInt(700));
+    }
+
+    @Test
+    void aLogPageResolvesManyRepeatsOnATinyHeap() {
+        int itemCount = 32_000;
+        var cluster = new QueryCluster(3, 1, itemCount);
+        // The first scan reads 2,048 originals, and leaves the others to the rounds.
+        assertThat(cluster.log.items.stream()
+                        .map(ModelLog.Item::originalPosition)
+                        .distinct())
+                .hasSizeBetween(2100, 2300);
+        cluster.replicas.forEach(zone -> zone.getFirst().storesRepeats = true);
+        cluster.advanceAll(itemCount, itemCount);
+        cluster.zones.forEach(zone -> zone.setMemoryBytes(64 << 10));
+        checkLog(cluster, itemCount);
     }
 
     @Test
@@ -127,26 +147,92 @@ class QueryAnswersTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void aLedgerThatExceedsTheSnapshotMemoryIsReadInPasses(long seed) {
+        // With an archive, old positions are computed forward from the empty ledger.
+        var cluster = new QueryCluster(seed, 1, ITEM_COUNT, seed % 2 == 0 ? Map.of() : ARCHIVE_SETTINGS);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        cluster.replicas.forEach(zone -> zone.getFirst().snapshotBytes = 20 * SnapshotCache.BYTES_PER_ROW);
+        var random = new Random(seed);
+        List<ScopeRange> scope = List.of(new ScopeRange(0, 100, 1500), new ScopeRange(0, 2000, 1L << 62));
+        for (long position : new long[] {0, 40, random.nextInt(ITEM_COUNT), ITEM_COUNT}) {
+            var expected = List.copyOf(cluster.log.computeAccounts(0, position).values());
+            assertThat(listAccounts(cluster, 0, position, scope, 1 + random.nextInt(40)))
+                    .isEqualTo(expected.stream()
+                            .filter(account -> scope.stream()
+                                    .anyMatch(range -> account.number() >= range.firstAccount()
+                                            && account.number() <= range.lastAccount()))
+                            .toList());
+            assertThat(listAccounts(cluster, 0, position, List.of(), 1 + random.nextInt(40)))
+                    .isEqualTo(expected);
+        }
+        assertThat(cluster.replicas.stream()
+                        .mapToInt(zone -> zone.getFirst().captureCount)
+                        .sum())
+                .isGreaterThan(cluster.log.computeAccounts(0, ITEM_COUNT).size() / 20);
+    }
+
     @Test
-    void snapshotMergesManySortedRuns() {
-        var collector = new AccountSnapshot.Collector();
+    void aNamedNodeAnswersFromItsOwnAccountsAtAnOldPosition() {
+        var cluster = new QueryCluster(1, 1, ITEM_COUNT, ARCHIVE_SETTINGS);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        ModelReplica replica = cluster.replicas.getFirst().getFirst();
+        List<Reply.Account> expected = listAccounts(cluster, 0, 2000, List.of(), 1000);
+        assertThat(replica.captureCount).isZero();
+
+        var request = new Request.ListAccounts(
+                2000, 0, 0, 1000, cluster.zones.getFirst().getConfig().id());
+        Reply.Accounts page = cluster.call(
+                Reply.Accounts.class,
+                (caller, onReply) -> cluster.service.listAccounts(2000, request, List.of(), caller, onReply));
+        assertThat(page.accounts()).isEqualTo(expected);
+        assertThat(replica.captureCount).isEqualTo(1);
+    }
+
+    @Test
+    void summariesOfOtherSegmentsAreRebuilt() {
+        QueryCluster cluster = startSealedCluster();
+        checkStatement(cluster);
+        SimulatedDisk disk = cluster.zones.getFirst().getDisk();
+        List<String> summaries = listSummaries(disk);
+        assertThat(summaries).hasSizeGreaterThan(10);
+        for (int index = 1; index < summaries.size(); index++) {
+            disk.rename(summaries.get(index), summaries.get(index - 1));
+        }
+        checkStatement(cluster);
+    }
+
+    @Test
+    void summariesAreDeletedAndNotWrittenNearTheDiskReserve() {
+        QueryCluster cluster = startSealedCluster();
+        checkStatement(cluster);
+        assertThat(listSummaries(cluster.zones.getFirst().getDisk())).isNotEmpty();
+        long reserveBytes = DiskReserve.getBytes(cluster.zones.getFirst().getRunningProcess());
+        cluster.zones.forEach(
+                zone -> zone.getDisk().setCapacityBytes(zone.getDisk().getUsedBytes() + reserveBytes));
+        for (int second = 0; second < 3; second++) {
+            cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+            cluster.cluster.getScheduler().runFor(Scheduler.SECOND);
+        }
+        assertThat(cluster.zones).allMatch(zone -> listSummaries(zone.getDisk()).isEmpty());
+        checkStatement(cluster);
+        assertThat(cluster.zones).allMatch(zone -> listSummaries(zone.getDisk()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, 200_000})
+    void snapshotsKeepTheLowestNumbersThatFit(int maxRowCount) {
         long[] numbers = new Random(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
-        LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
-        QueryCluster cluster = startCluster(0);
-        var snapshots = new ArrayList<AccountSnapshot>();
-        ModelReplica replica = cluster.replicas.get(0).get(0);
-        replica.getHistory()
-                .scan(
-                        cluster.zones.getFirst().getRunningProcess().createBackgroundQueue("test"),
-                        scanner -> new AccountSnapshot(0, collector, new UndoLog(scanner, 0, 0, 0)::createVisitor),
-                        snapshots::add,
-                        cause -> {
-                            throw cause;
-                        });
-        cluster.cluster.getScheduler().runFor(QueryCluster.TIMEOUT_NANOS);
         var actual = new ArrayList<Reply.Account>();
         for (long next = 0; next >= 0; ) {
-            Reply.Accounts page = snapshots.getFirst().readPage(List.of(new ScopeRange(0, next, Long.MAX_VALUE)), 9999);
+            var query = new Query.Accounts(0, List.of(new ScopeRange(0, next, Long.MAX_VALUE)), 9999, false);
+            var collector = new AccountCollector(query.ranges(), 0, maxRowCount);
+            LongStream.of(numbers).forEach(number -> collector.visitAccount(number, -number, number / 2, 1));
+            assertThat(collector.finishRows()).isLessThanOrEqualTo(maxRowCount);
+            var snapshot = new AccountSnapshot(0, collector, null);
+            assertThat(snapshot.canAnswer(query)).isTrue();
+            Reply.Accounts page = snapshot.readPage(query.ranges(), query.limit());
             actual.addAll(page.accounts());
             next = page.nextAccount();
         }
@@ -164,6 +250,25 @@ class QueryAnswersTest {
         cluster.cluster.getScheduler().runFor(QueryCluster.TIMEOUT_NANOS);
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
         return cluster;
+    }
+
+    private static QueryCluster startSealedCluster() {
+        QueryCluster cluster = startCluster(0);
+        cluster.cluster.getScheduler().runFor(5 * Scheduler.SECOND);
+        return cluster;
+    }
+
+    private static void checkStatement(QueryCluster cluster) {
+        long account = cluster.log.chooseAccount(0);
+        assertThat(readStatement(cluster, 0, account, 0, Long.MAX_VALUE, 50))
+                .isNotEmpty()
+                .isEqualTo(cluster.log.computeStatement(0, account));
+    }
+
+    private static List<String> listSummaries(SimulatedDisk disk) {
+        return disk.listPaths().stream()
+                .filter(path -> path.endsWith(".summary"))
+                .toList();
     }
 
     private static void checkLog(QueryCluster cluster, int limit) {
@@ -206,7 +311,7 @@ class QueryAnswersTest {
             Reply.Accounts page = cluster.call(
                     Reply.Accounts.class,
                     (caller, onReply) -> cluster.service.listAccounts(position, request, scope, caller, onReply));
-            assertThat(page.accounts()).hasSizeLessThanOrEqualTo(limit);
+            assertThat(page.accounts()).hasSizeBetween(page.nextAccount() < 0 ? 0 : limit, limit);
             accounts.addAll(page.accounts());
             next = page.nextAccount();
         }

@@ -38,10 +38,15 @@ final class QueryCluster {
     private final SimulatedMachine gateway;
 
     QueryCluster(long seed, int ledgerCount, int itemCount) {
+        this(seed, ledgerCount, itemCount, Map.of());
+    }
+
+    QueryCluster(long seed, int ledgerCount, int itemCount, Map<String, String> overrides) {
         log = new ModelLog(seed, ledgerCount, itemCount);
         List<String> codes =
                 IntStream.range(0, ledgerCount).mapToObj(index -> "L0" + index).toList();
-        var settings = new Settings(Map.of("history_segment_bytes", Integer.toString(4096 << seed % 4)));
+        var settings = new Settings(Map.of("history_segment_bytes", Integer.toString(4096 << seed % 4)))
+                .withOverrides(overrides);
         cluster = new SimulatedCluster(seed, new Topology(codes, 1, 1, 0).createCluster(new UUID(0, 1), "", settings));
         for (NodeConfig node : cluster.getConfig().findNodes(Role.LEDGER)) {
             zones.add(cluster.getMachine(node.index()));

@@ -81,6 +81,16 @@ class QueryFaultsTest {
     }
 
     @Test
+    void aReplicaWhoseTasksHangIsBypassedAndThenAvoided() {
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        cluster.zones.getFirst().setTaskDelayNanos(100_000 * Scheduler.SECOND);
+        assertThat(cluster.awaitReply(startStatement(7, () -> false))).isInstanceOf(Reply.Statement.class);
+        long startNanos = scheduler.getNowNanos();
+        assertThat(cluster.awaitReply(startLogPage(1))).isInstanceOf(Reply.Records.class);
+        assertThat(scheduler.getNowNanos() - startNanos).isLessThan(100 * Scheduler.MILLISECOND);
+    }
+
+    @Test
     void namedNodeIsNeverSubstituted() {
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
         String nodeId = cluster.zones.get(2).getConfig().id();
@@ -123,6 +133,21 @@ class QueryFaultsTest {
         assertThat(cluster.awaitReply(startStatement(8, () -> false))).isInstanceOf(Reply.Statement.class);
         assertThat(flood.stream().flatMap(List::stream).filter(Reply.Statement.class::isInstance))
                 .hasSizeLessThan(30);
+    }
+
+    @Test
+    void totalsOvertakeTheFloodOfAnotherPrincipal() {
+        cluster.zones.forEach(zone -> zone.setTaskDelayNanos(20 * Scheduler.MILLISECOND));
+        String nodeId = cluster.zones.getFirst().getConfig().id();
+        List<List<Reply>> flood =
+                Stream.generate(() -> startTotals(nodeId)).limit(200).toList();
+        var request = new Request.ReadTotals(300, 0, nodeId);
+        List<Reply> replies = cluster.startCall((caller, onReply) -> cluster.service.readTotals(
+                300, request, new QueryCaller(8, caller.deadlineNanos(), () -> false), onReply));
+        scheduler.runFor(Scheduler.SECOND);
+        cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
+        assertThat(cluster.awaitReply(replies)).isInstanceOf(Reply.Totals.class);
+        assertThat(flood.stream().flatMap(List::stream)).hasSizeLessThan(30);
     }
 
     @Test

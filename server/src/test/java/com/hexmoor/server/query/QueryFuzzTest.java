@@ -16,7 +16,7 @@ class QueryFuzzTest {
         return Stream.<Consumer<ByteWriter>>of(
                         new Query.Lookup(9, 1, 0, 1)::encode,
                         new Query.Statement(9, 1, 0, Long.MAX_VALUE, cursor, 10)::encode,
-                        new Query.Accounts(9, List.of(new ScopeRange(0, 1, 2)), 10)::encode,
+                        new Query.Accounts(9, List.of(new ScopeRange(0, 1, 2)), 10, true)::encode,
                         out -> cursor.formatText(0, 1).chars().forEach(out::writeByte))
                 .flatMap(Fuzzing::listVariants);
     }

@@ -18,6 +18,7 @@ final class ArchiveContext {
     private static final int POLLS_PER_INTERVAL = 16;
 
     final NodeRuntime runtime;
+    final int ledger;
     final String ledgerCode;
     final History history;
     final SegmentStore store;
@@ -30,7 +31,6 @@ final class ArchiveContext {
     long failureCount;
     long damagedObjectCount;
 
-    private final int ledger;
     private long nextLogNanos;
 
     ArchiveContext(NodeRuntime runtime, int ledger, History history, ArchivedHistory archive) {

@@ -160,10 +160,10 @@ public final class HistoryScanner {
     }
 
     /** Opens the summary of a sealed segment where that segment is, on disk or in the archive; null if it is absent. */
-    public @Nullable HistorySummaryFile openSummary(long segmentNumber) {
+    public @Nullable HistorySummaryFile openSummary(int ledger, SegmentRange range) {
         try {
             return new HistorySummaryFile(
-                    store, segmentNumber, store.openFile(segmentNumber, HistoryFormat.SUMMARY_SUFFIX));
+                    store, ledger, range, store.openFile(range.number(), HistoryFormat.SUMMARY_SUFFIX));
         } catch (CorruptDataException absent) {
             return null;
         } catch (ArchiveException failure) {
@@ -175,13 +175,20 @@ public final class HistoryScanner {
     }
 
     /** Creates an empty summary, which is temporary if its segment is no longer on disk. */
-    public HistorySummaryFile createSummary(long segmentNumber) {
+    public HistorySummaryFile createSummary(int ledger, SegmentRange range) {
         synchronized (store.directory) {
-            SharedFile created = segmentNumber < store.deleted.segmentCount()
+            SharedFile created = range.number() < store.deleted.segmentCount()
                     ? store.directory.createUnnamed()
-                    : store.directory.create(HistoryFormat.getFileName(segmentNumber, HistoryFormat.SUMMARY_SUFFIX));
-            return new HistorySummaryFile(store, segmentNumber, created);
+                    : store.directory.create(HistoryFormat.getFileName(range.number(), HistoryFormat.SUMMARY_SUFFIX));
+            return new HistorySummaryFile(store, ledger, range, created);
         }
+    }
+
+    /** Deletes every local summary. */
+    public void deleteSummaries() {
+        store.directory.listNames().stream()
+                .filter(name -> name.endsWith(HistoryFormat.SUMMARY_SUFFIX))
+                .forEach(store.directory::delete);
     }
 
     /** Returns a mark at or soon after position, which is at most the end position. Calls must ascend. */

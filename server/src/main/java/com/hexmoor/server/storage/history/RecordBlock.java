@@ -200,6 +200,18 @@ final class RecordBlock {
         return in.readVarint();
     }
 
+    /** Returns whether the records of an encoding follow afterPosition and end at lastPosition. */
+    static boolean hasPositions(ByteReader in, long afterPosition, long lastPosition) {
+        int recordCount = in.readVarintAsInt();
+        long firstPosition = in.readVarint();
+        long position = firstPosition;
+        for (int index = 1; index < recordCount; index++) {
+            readShortVarint(in);
+            position += readShortVarint(in);
+        }
+        return firstPosition > afterPosition && position == lastPosition;
+    }
+
     /** Replaces the content with a checksummed encoding, whose bytes the block then refers to. */
     void decode(ByteReader in) {
         clear();

@@ -2,12 +2,15 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 
 /** A reference to a segment's file, with the index that matches it. Its records follow afterPosition. */
 record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex index) implements AutoCloseable {
+    private static final int VERIFY_READ_BYTES = 96 << 10;
+
     /** Reads the index of a full segment. It takes over file, and closes it on failure. */
     static Segment open(DiskFile file, String path, long number) {
         try (var shared = new SharedFile(file, path)) {
@@ -29,8 +32,11 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
 
     /** Reads the whole file of a full segment, and throws {@link CorruptDataException} if it is damaged. */
     void verifyBlocks() {
-        HistoryFormat.verifyBlocks(shared.file, shared.path);
-        readFooter();
+        var buffer = new ByteWriter();
+        for (int block = 0; block < index.getBlockCount(); ) {
+            block = readBlocks(block, VERIFY_READ_BYTES, buffer);
+        }
+        HistoryFormat.readBlock(shared.file, shared.path, readFooter().indexOffset());
     }
 
     /**
@@ -49,8 +55,24 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
             long offset = index.getOffset(block);
             int blockBytes = (int) (index.getOffset(block + 1) - offset);
             ChecksummedBlock.verify(out.getArray(), (int) (offset - startOffset), blockBytes, shared.path, offset);
+            checkPositions(new ByteReader().wrap(out.getArray(), (int) (offset - startOffset), blockBytes), block);
         }
         return endBlock;
+    }
+
+    /** A block of another file passes its checksum if it had the same offset there. */
+    private void checkPositions(ByteReader in, int block) {
+        long previousPosition = block == 0 ? afterPosition : index.getLastPosition(block - 1);
+        boolean isExpected;
+        try {
+            in.skip(ChecksummedBlock.HEADER_BYTES);
+            isExpected = RecordBlock.hasPositions(in, previousPosition, index.getLastPosition(block));
+        } catch (MalformedDataException noRecordBlock) {
+            isExpected = false;
+        }
+        if (!isExpected) {
+            throw new CorruptDataException("block=" + block + " of file " + shared.path + " belongs to another file");
+        }
     }
 
     /** Decodes the next of the blocks that {@link #readBlocks} has returned. */

@@ -166,8 +166,9 @@ final class SegmentUploader {
     }
 
     private void uploadSummary(HistoryScanner scanner, long number) {
-        try (var summary = new HistorySummaryFile(store, number, store.directory.createUnnamed())) {
-            summaryBuilder.buildSummary(scanner, store.catalog.readRange(number), summary);
+        SegmentRange range = store.catalog.readRange(number);
+        try (var summary = new HistorySummaryFile(store, context.ledger, range, store.directory.createUnnamed())) {
+            summaryBuilder.buildSummary(scanner, range, summary);
             summary.upload();
         }
     }

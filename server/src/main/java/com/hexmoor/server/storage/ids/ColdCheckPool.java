@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 
 /** The threads for one kind of storage, and the checks that wait for them. Operations precede lookups. */
 final class ColdCheckPool {
+    private static final int MIN_PURGE_COUNT = 512;
+
     /** Puts checks whose reads are adjacent in one batch: searches by key, and then matches by position. */
     private static final Comparator<ColdCheck> READ_ORDER =
             Comparator.comparingLong(check -> check.state == ColdCheck.State.MATCH
@@ -62,6 +64,7 @@ final class ColdCheckPool {
     private int lookupBatchCount;
     private long freeLookupBytes;
     private long nextStartNanos;
+    private int nextPurgeCount = MIN_PURGE_COUNT;
 
     ColdCheckPool(Policy policy, List<Worker> workers, long maxLookupBytes) {
         this.policy = policy;
@@ -80,6 +83,24 @@ final class ColdCheckPool {
         }
         freeLookupBytes -= ColdCheck.estimateBytes(check.payload);
         return lookups.add(check);
+    }
+
+    /** Passes the cancelled lookups to onRemoved whenever the queue has doubled, as it does while the archive hangs. */
+    void purgeCancelled(Consumer<ColdCheck> onRemoved) {
+        if (lookups.size() < nextPurgeCount) {
+            return;
+        }
+        for (int remaining = lookups.size(); remaining > 0; remaining--) {
+            ColdCheck check = lookups.remove();
+            if (check.lookup != null && check.lookup.isCancelled()) {
+                freeLookupBytes += ColdCheck.estimateBytes(check.payload);
+                check.hasFailed = true;
+                onRemoved.accept(check);
+            } else {
+                lookups.add(check);
+            }
+        }
+        nextPurgeCount = Math.max(MIN_PURGE_COUNT, 2 * lookups.size());
     }
 
     void removeDelivered() {

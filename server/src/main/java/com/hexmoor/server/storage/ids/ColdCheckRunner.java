@@ -129,6 +129,8 @@ final class ColdCheckRunner {
             nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
             retryChecks(RETRY_COUNT);
         }
+        local.purgeCancelled(finished::add);
+        archived.purgeCancelled(finished::add);
         long deadlineNanos = Math.min(
                 local.startBatches(nowNanos, batch -> startBatch(local, batch, view)),
                 archived.startBatches(nowNanos, batch -> startBatch(archived, batch, view)));

@@ -12,6 +12,7 @@ import com.hexmoor.server.wire.IdStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -212,12 +213,12 @@ public final class IdIndex {
     }
 
     /** Passes the position of key's first use, {@link #NOT_FOUND} or {@link #UNAVAILABLE} to onResult, now or later. */
-    public void lookUp(IdKey key, LongConsumer onResult) {
+    public void lookUp(IdKey key, BooleanSupplier isCancelled, LongConsumer onResult) {
         long result = findInMemory(key.hash(), key.space(), key.high(), key.low(), filter.mayContain(key.hash()));
         if (result >= 0) {
             onResult.accept(result == FRESH ? NOT_FOUND : result);
         } else {
-            addCheck(new ColdCheck(key, 0, new byte[0], new PositionLookup(onResult)), result);
+            addCheck(new ColdCheck(key, 0, new byte[0], new PositionLookup(isCancelled, onResult)), result);
         }
     }
 

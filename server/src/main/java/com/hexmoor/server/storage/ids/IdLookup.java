@@ -7,6 +7,11 @@ public interface IdLookup {
     /** The lookup needs the archive. If hasCandidate, the id is almost certainly in use, and only its record is missing. */
     default void onArchiveNeeded(boolean hasCandidate) {}
 
+    /** Whether nobody waits for the result any more, so that the lookup may end as unavailable. */
+    default boolean isCancelled() {
+        return false;
+    }
+
     /** original is null if the id is unused. */
     void onResult(IdRecords.@Nullable Original original);
 

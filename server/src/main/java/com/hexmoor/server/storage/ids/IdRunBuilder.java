@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
 
 /**
@@ -41,7 +42,8 @@ final class IdRunBuilder {
             file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
         }
         if (isComplete() && writtenCount != layout.entryCount) {
-            throw new IllegalStateException(
+            // A source has a page of another file.
+            throw new CorruptDataException(
                     "run %s has entryCount=%d, expected=%d".formatted(file.name, writtenCount, layout.entryCount));
         }
     }

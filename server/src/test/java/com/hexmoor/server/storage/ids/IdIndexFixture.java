@@ -126,7 +126,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
 
     long lookUp(IdKey key) {
         List<Long> results = new ArrayList<>();
-        index.lookUp(key, results::add);
+        index.lookUp(key, () -> false, results::add);
         harness.runUntil(() -> !results.isEmpty());
         return results.getFirst();
     }
@@ -139,7 +139,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         for (int offset = 0; offset < log.size(); offset += step) {
             IdKey key = log.get(offset);
             expected.put(key, firstPositions.get(key));
-            index.lookUp(key, position -> actual.put(key, position));
+            index.lookUp(key, () -> false, position -> actual.put(key, position));
         }
         harness.runUntil(() -> actual.size() == expected.size());
         assertThat(actual.entrySet()).allMatch(entry -> entry.getValue().equals(expected.get(entry.getKey())));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SnapshotFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -237,6 +238,18 @@ class SealedIdsTest {
                 .forEach(name -> disk.delete(DIRECTORY + "/" + name));
         fixture.openIndex(fixture.confirmed);
         fixture.checkLookups(7);
+    }
+
+    @Test
+    void cancelledLookupsDoNotAccumulateWhileTheArchiveHangs() {
+        IdIndexFixture fixture = createArchivedFixture(IdPattern.RANDOM, 1000);
+        fixture.areRecordsAvailable = false;
+        List<Long> results = new ArrayList<>();
+        for (int count = 0; count < 5000; count++) {
+            fixture.index.lookUp(fixture.log.get(count % 500), () -> true, results::add);
+            fixture.harness.runFor(10 * Scheduler.MILLISECOND);
+        }
+        assertThat(results).hasSizeGreaterThan(4000).containsOnly(IdIndex.UNAVAILABLE);
     }
 
     @Test
