@@ -93,4 +93,8 @@ public interface Archive {
                 new IllegalStateException(
                         "no local file is deleted while the archive's directory is missing or provisional"));
     }
+
+    default long getMaxObjectBytes() {
+        return MAX_OBJECT_BYTES;
+    }
 }

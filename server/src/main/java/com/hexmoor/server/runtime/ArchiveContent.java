@@ -8,7 +8,10 @@ import java.util.function.Supplier;
 public record ArchiveContent(long size, Supplier<InputStream> streams) {
     public ArchiveContent {
         if (size > Archive.MAX_OBJECT_BYTES) {
-            throw new IllegalArgumentException("size=" + size + " exceeds " + Archive.MAX_OBJECT_BYTES);
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    "",
+                    new IllegalArgumentException("object size=" + size + " exceeds " + Archive.MAX_OBJECT_BYTES));
         }
     }
 
@@ -22,22 +25,23 @@ public record ArchiveContent(long size, Supplier<InputStream> streams) {
 
     /** The caller keeps file open until the write returns. */
     public static ArchiveContent of(DiskFile file) {
-        return of(file, file.getSize());
+        return of(file, 0, file.getSize());
     }
 
-    /** Returns the first size bytes of file. */
-    public static ArchiveContent of(DiskFile file, long size) {
-        return new ArchiveContent(size, () -> new FileStream(file, size));
+    /** Returns size bytes of file, from startOffset on. */
+    public static ArchiveContent of(DiskFile file, long startOffset, long size) {
+        return new ArchiveContent(size, () -> new FileStream(file, startOffset, startOffset + size));
     }
 
     private static final class FileStream extends InputStream {
         private final DiskFile file;
-        private final long size;
+        private final long endOffset;
         private long fileOffset;
 
-        FileStream(DiskFile file, long size) {
+        FileStream(DiskFile file, long startOffset, long endOffset) {
+            fileOffset = startOffset;
             this.file = file;
-            this.size = size;
+            this.endOffset = endOffset;
         }
 
         @Override
@@ -48,12 +52,12 @@ public record ArchiveContent(long size, Supplier<InputStream> streams) {
 
         @Override
         public int read(byte[] target, int offset, int length) {
-            if (fileOffset == size && length > 0) {
+            if (fileOffset == endOffset && length > 0) {
                 return -1;
             }
-            int count = (int) Math.min(length, size - fileOffset);
+            int count = (int) Math.min(length, endOffset - fileOffset);
             if (file.read(fileOffset, target, offset, count) != count) {
-                throw new CorruptDataException("a file being uploaded ends before size=" + size);
+                throw new CorruptDataException("a file being uploaded ends before endOffset=" + endOffset);
             }
             fileOffset += count;
             return count;

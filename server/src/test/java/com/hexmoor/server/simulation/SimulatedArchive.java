@@ -23,6 +23,7 @@ public final class SimulatedArchive implements Archive {
     private Predicate<String> hasDamagedResponse = _ -> false;
     private Consumer<String> readListener = _ -> {};
     private StoreState storeState = StoreState.PERMANENT;
+    private long maxObjectBytes = MAX_OBJECT_BYTES;
     private boolean isFull;
     private long callNanos;
     private long totalCallNanos;
@@ -73,8 +74,17 @@ public final class SimulatedArchive implements Archive {
         };
     }
 
+    public void setMaxObjectBytes(long maxObjectBytes) {
+        this.maxObjectBytes = maxObjectBytes;
+    }
+
     public void setStoreState(StoreState storeState) {
         this.storeState = storeState;
+    }
+
+    @Override
+    public long getMaxObjectBytes() {
+        return maxObjectBytes;
     }
 
     @Override
@@ -113,7 +123,7 @@ public final class SimulatedArchive implements Archive {
     @Override
     public void replace(String key, ArchiveContent content) {
         startCall(key);
-        if (isFull) {
+        if (isFull || content.size() > maxObjectBytes) {
             throw new ArchiveException(Kind.UNAVAILABLE, key, null);
         }
         try (InputStream source = content.streams().get()) {

@@ -76,6 +76,24 @@ class ArchivedSnapshotTest {
                 .isEqualTo(readManifest(archive, directories.getFirst()));
     }
 
+    @Test
+    void uploaderDeletesAbandonedSnapshotsButNotASiblingsUpload() {
+        List<String> siblingKeys = cluster.replicas.stream()
+                .map(replica -> "ledgers/USD/snapshots/%016x-%016x/ids-1.run"
+                        .formatted(1, replica.getConfig().index()))
+                .toList();
+        String abandonedKey = "ledgers/USD/snapshots/%016x-%016x/ids-1.run".formatted(1, 999);
+        siblingKeys.forEach(key -> archive.getObjects().put(key, new byte[1]));
+        archive.getObjects().put(abandonedKey, new byte[1]);
+
+        advancePosition(600);
+
+        assertThat(archive.getObjects().keySet())
+                .doesNotContain(abandonedKey)
+                .filteredOn(siblingKeys::contains)
+                .hasSize(2);
+    }
+
     private void advancePosition(long position) {
         while (cluster.started.getDecidedPosition() < position) {
             cluster.commitTransfers("USD", (int) Math.min(100, position - cluster.started.getDecidedPosition()));

@@ -5,7 +5,10 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.LedgerCreation;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
@@ -20,8 +23,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -122,6 +127,59 @@ class RestoreTest {
         restored.createAudit().auditCluster();
         assertThat(restored.createAudit().readLog().subList(0, position)).isEqualTo(prefix);
         restored.supervisor.checkRebuilds();
+    }
+
+    @Test
+    void idRunsAboveTheObjectLimitAreRestored() {
+        int maxObjectBytes = 20_000;
+        var old = new DamageCluster(Map.of(
+                "archive_url", "file:/archive",
+                "archive_interval_millis", "200",
+                "common_checkpoint_positions", "2048",
+                "id_buffer_entries", "512"));
+        SimulatedArchive backup = old.context.getCluster().getArchive();
+        backup.setMaxObjectBytes(maxObjectBytes);
+        var random = new RandomChoices(new SplittableRandom(1));
+        List<LedgerOperation> transfers = Stream.<LedgerOperation>generate(() -> Transfer.of(
+                        TransferId.of(new UUID(
+                                random.source().nextLong(), random.source().nextLong())),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1))
+                .limit(8400)
+                .toList();
+        transfers.stream().gather(Gatherers.windowFixed(100)).forEach(batch -> {
+            old.started.workload.submitOperations(old.started.workload.getAdmin(), batch);
+            old.runFor(1);
+        });
+        old.runFor(5);
+        old.commitTransfers("USD", 1);
+
+        var source = new ClusterBackup(backup);
+        ClusterConfig config = old.context.getCluster().getConfig();
+        var restored = new Run(
+                new SimulatedCluster(
+                        1,
+                        config.withSettings(config.settings()
+                                .withOverrides(Map.of("restored_position", Long.toString(source.getPosition()))))),
+                random,
+                old.context.getScheduler().getNowNanos());
+        SimulatedArchive target = restored.context.getCluster().getArchive();
+        target.setMaxObjectBytes(maxObjectBytes);
+        source.copyImages(target, 4096, "file:/old", config.clusterId());
+        assertThat(target.getObjects().keySet()).anyMatch(key -> key.endsWith(".run.part-1"));
+        restored.context.getCluster().setRestoreSource(backup);
+        transfers.forEach(
+                transfer -> restored.context.getHistory().recordSubmission(ClientHistory.UNORDERED, "admin", transfer));
+        transfers.stream()
+                .gather(Gatherers.windowFixed(100))
+                .forEach(
+                        batch -> restored.workload.submitOperations(restored.workload.getAdmin(), batch.subList(0, 2)));
+        restored.finishOperations();
+
+        assertThat(restored.createAudit().readLog().stream().skip(source.getPosition()))
+                .allMatch(entry -> entry.result().duplicate());
     }
 
     /** A later operation may name a ledger or a principal that the older state lacks. */

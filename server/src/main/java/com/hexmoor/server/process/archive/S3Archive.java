@@ -5,17 +5,17 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.ArchiveException.Kind;
+import com.hexmoor.server.runtime.CorruptDataException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.NonRetryableException;
 import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -30,7 +30,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3Archive implements Archive {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 512 << 10;
+    private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofSeconds(30);
 
     private interface Call<T> {
         T run(S3Client client) throws IOException;
@@ -38,9 +38,21 @@ final class S3Archive implements Archive {
 
     private final ArchiveUrl.Bucket bucket;
     private final String prefix;
+    private final Duration stallTimeout;
+    private final Function<ArchiveUrl.Bucket, S3Client> createClient;
     private @Nullable S3Client sharedClient;
 
     S3Archive(ArchiveUrl.Bucket bucket, String subdirectory) {
+        this(bucket, subdirectory, UPLOAD_STALL_TIMEOUT, S3Clients::createClient);
+    }
+
+    S3Archive(
+            ArchiveUrl.Bucket bucket,
+            String subdirectory,
+            Duration stallTimeout,
+            Function<ArchiveUrl.Bucket, S3Client> createClient) {
+        this.stallTimeout = stallTimeout;
+        this.createClient = createClient;
         this.bucket = bucket;
         prefix = bucket.prefix() + subdirectory;
     }
@@ -98,7 +110,9 @@ final class S3Archive implements Archive {
                         .contentLength();
             } catch (NoSuchKeyException _) {
                 // A reply to HEAD has no error code, so a missing bucket looks the same.
-                client.headBucket(request -> request.bucket(bucket.name()));
+                // HeadBucket would need access beyond the prefix.
+                client.listObjectsV2(request ->
+                        request.bucket(bucket.name()).prefix(prefix + key).maxKeys(1));
                 return ABSENT;
             }
         });
@@ -135,29 +149,28 @@ final class S3Archive implements Archive {
     }
 
     private boolean write(String key, ArchiveContent content, @Nullable String ifNoneMatch) {
-        // A socket's timeout covers only reads, and a store that stops reading would block the write forever.
-        Duration timeout = Duration.ofSeconds(30 + content.size() / MIN_UPLOAD_BYTES_PER_SECOND);
         // MinIO closes the connection of a PUT that it refuses unread, which fails a later call unless the client
         // expects it.
         Map<String, List<String>> headers = ifNoneMatch == null ? Map.of() : Map.of("Connection", List.of("close"));
-        return runCall(key, client -> {
-            try {
-                client.putObject(
-                        request -> request.bucket(bucket.name())
-                                .key(prefix + key)
-                                .ifNoneMatch(ifNoneMatch)
-                                .overrideConfiguration(configuration ->
-                                        configuration.apiCallTimeout(timeout).headers(headers)),
-                        RequestBody.fromContentProvider(
-                                content.streams()::get, content.size(), "application/octet-stream"));
-                return true;
-            } catch (S3Exception e) {
-                if (ifNoneMatch != null && e.statusCode() == PRECONDITION_FAILED) {
-                    return false;
-                }
-                throw e;
-            }
-        });
+        return runCall(
+                key,
+                client -> new MonitoredUpload(content, stallTimeout).runUpload(monitored -> {
+                    try {
+                        client.putObject(
+                                request -> request.bucket(bucket.name())
+                                        .key(prefix + key)
+                                        .ifNoneMatch(ifNoneMatch)
+                                        .overrideConfiguration(configuration -> configuration.headers(headers)),
+                                RequestBody.fromContentProvider(
+                                        monitored.streams()::get, monitored.size(), "application/octet-stream"));
+                        return true;
+                    } catch (S3Exception e) {
+                        if (ifNoneMatch != null && e.statusCode() == PRECONDITION_FAILED) {
+                            return false;
+                        }
+                        throw e;
+                    }
+                }));
     }
 
     private boolean readRange(String key, long objectOffset, byte[] target, int offset, int length) {
@@ -196,7 +209,10 @@ final class S3Archive implements Archive {
             return call.run(getClient());
         } catch (NoSuchKeyException e) {
             throw new ArchiveException(Kind.MISSING, key, e);
-        } catch (SdkException | IOException | UncheckedIOException e) {
+        } catch (ArchiveException | CorruptDataException failureOfContent) {
+            throw failureOfContent;
+        } catch (RuntimeException | IOException e) {
+            // The client's credential providers throw IllegalStateException and IllegalArgumentException.
             throw new ArchiveException(Kind.UNAVAILABLE, key, e);
         }
     }
@@ -204,7 +220,7 @@ final class S3Archive implements Archive {
     /** Loading the client is slow, so the first call pays for it instead of the node's start. */
     private synchronized S3Client getClient() {
         if (sharedClient == null) {
-            sharedClient = S3Clients.createClient(bucket);
+            sharedClient = createClient.apply(bucket);
         }
         return sharedClient;
     }

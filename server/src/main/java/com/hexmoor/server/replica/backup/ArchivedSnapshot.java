@@ -8,12 +8,12 @@ import com.hexmoor.server.replica.snapshot.OpenSnapshot;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.Archive;
-import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.SplitObject;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +23,21 @@ record ArchivedSnapshot(Archive archive, String directory) {
     private static final String MANIFEST_NAME = "manifest";
 
     /** Returns the location for a new snapshot. uploadId keeps two uploads at one position apart. */
-    static ArchivedSnapshot create(Archive archive, String ledgerCode, long endPosition, long uploadId) {
-        return new ArchivedSnapshot(archive, "%s%016x-%016x/".formatted(getRoot(ledgerCode), endPosition, uploadId));
+    static ArchivedSnapshot create(Archive archive, String ledgerCode, long endPosition, int uploadId, int nodeIndex) {
+        return new ArchivedSnapshot(
+                archive, "%s%016x-%08x%08x/".formatted(getRoot(ledgerCode), endPosition, uploadId, nodeIndex));
     }
 
     /** Returns a ledger's snapshots, complete or not, the newest first. */
     static List<ArchivedSnapshot> listSnapshots(Archive archive, String ledgerCode) {
         return archive.list(getRoot(ledgerCode), "", Integer.MAX_VALUE).reversed().stream()
+                .filter(name -> name.matches("[0-9a-f]{16}-[0-9a-f]{16}/"))
                 .map(name -> new ArchivedSnapshot(archive, getRoot(ledgerCode) + name))
                 .toList();
+    }
+
+    boolean isUploadedBy(int nodeIndex) {
+        return directory.endsWith("%08x/".formatted(nodeIndex));
     }
 
     boolean isComplete() {
@@ -46,8 +52,13 @@ record ArchivedSnapshot(Archive archive, String directory) {
     }
 
     OpenSnapshot openFiles(SnapshotManifest manifest) {
+        ArchiveCache cache = ArchiveCache.createSequential(archive);
         return new OpenSnapshot(
-                manifest, manifest.files().stream().map(this::openFile).toList(), () -> {});
+                manifest,
+                manifest.files().stream()
+                        .map(entry -> cache.open(getObject(entry)))
+                        .toList(),
+                () -> {});
     }
 
     /** Throws CorruptDataException, and stays incomplete, unless a replica could start from the uploaded files. */
@@ -56,8 +67,7 @@ record ArchivedSnapshot(Archive archive, String directory) {
         try {
             for (int index = 0; index < snapshot.handles().size(); index++) {
                 FileEntry entry = snapshot.manifest().files().get(index);
-                archive.replace(
-                        getKey(entry), ArchiveContent.of(snapshot.handles().get(index), entry.byteCount()));
+                getObject(entry).write(snapshot.handles().get(index));
                 // The verifier reads the other parts whole.
                 if (entry.part() == ReplicaPart.HISTORY) {
                     entry.part().verifyFile(openFile(entry), getKey(entry), entry.isCanonical());
@@ -77,12 +87,16 @@ record ArchivedSnapshot(Archive archive, String directory) {
         archive.list(directory, "", Integer.MAX_VALUE).forEach(name -> archive.delete(directory + name));
     }
 
-    String getKey(FileEntry entry) {
+    SplitObject getObject(FileEntry entry) {
+        return new SplitObject(archive, getKey(entry), entry.byteCount());
+    }
+
+    private String getKey(FileEntry entry) {
         return directory + entry.part().name().toLowerCase(Locale.ROOT) + "-" + entry.name();
     }
 
     private DiskFile openFile(FileEntry entry) {
-        return ArchiveCache.openSequential(archive, getKey(entry));
+        return ArchiveCache.createSequential(archive).open(getObject(entry));
     }
 
     /** Every snapshot's directory starts with "ledgers/CODE/". */

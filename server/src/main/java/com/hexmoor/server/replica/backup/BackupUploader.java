@@ -133,12 +133,22 @@ public final class BackupUploader {
         runtime.getDisk().list(directory).forEach(name -> runtime.getDisk().delete(directory + "/" + name));
     }
 
-    private boolean uploadSnapshot(OpenSnapshot snapshot, long uploadId) {
+    private boolean uploadSnapshot(OpenSnapshot snapshot, int uploadId) {
         // Otherwise each failed attempt would add its files to an archive that may be full.
+        // A sibling's incomplete snapshot stays, because a large one takes longer than the interval between two.
+        List<NodeConfig> siblings = runtime.getCluster().findReplicas(ledger).stream()
+                .filter(node -> node.index() != runtime.getSelf().index())
+                .toList();
         ArchivedSnapshot.listSnapshots(archive, ledgerCode).stream()
-                .filter(archived -> !archived.isComplete())
+                .filter(archived -> !archived.isComplete()
+                        && siblings.stream().noneMatch(node -> archived.isUploadedBy(node.index())))
                 .forEach(ArchivedSnapshot::delete);
-        ArchivedSnapshot.create(archive, ledgerCode, snapshot.manifest().endPosition(), uploadId)
+        ArchivedSnapshot.create(
+                        archive,
+                        ledgerCode,
+                        snapshot.manifest().endPosition(),
+                        uploadId,
+                        runtime.getSelf().index())
                 .upload(snapshot);
         int keptCount = 0;
         for (ArchivedSnapshot archived : ArchivedSnapshot.listSnapshots(archive, ledgerCode)) {
@@ -196,7 +206,7 @@ public final class BackupUploader {
                 case UPLOADING_SNAPSHOT -> {
                     OpenSnapshot snapshot = openSnapshot.get();
                     if (snapshot != null) {
-                        long uploadId = runtime.getRandom().nextLong();
+                        int uploadId = (int) runtime.getRandom().nextLong();
                         startAttempt(() -> uploadSnapshot(snapshot, uploadId));
                         calls.queue.releaseAfterTasks(snapshot::close);
                     }

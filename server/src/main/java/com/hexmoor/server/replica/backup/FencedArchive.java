@@ -45,6 +45,11 @@ public final class FencedArchive implements Archive {
     }
 
     @Override
+    public long getMaxObjectBytes() {
+        return archive.getMaxObjectBytes();
+    }
+
+    @Override
     public StoreState getStoreState() {
         return archive.getStoreState();
     }

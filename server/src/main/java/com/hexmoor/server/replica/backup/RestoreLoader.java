@@ -145,7 +145,7 @@ public final class RestoreLoader {
             calls.compute(
                     () -> {
                         var bytes = new byte[byteCount];
-                        image.archive().read(image.getSnapshot().getKey(entry), fileOffset, bytes, 0, byteCount);
+                        image.getSnapshot().getObject(entry).read(fileOffset, bytes, 0, byteCount);
                         return new ByteReader(bytes);
                     },
                     result -> {

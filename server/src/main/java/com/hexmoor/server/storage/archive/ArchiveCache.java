@@ -30,7 +30,12 @@ public final class ArchiveCache {
 
     /** Opens an object for one reader that reads it in order. */
     public static DiskFile openSequential(Archive archive, String key) {
-        return new ArchiveCache(archive, SEQUENTIAL_PAGE_BYTES, 2).open(key);
+        return createSequential(archive).open(key);
+    }
+
+    /** Returns a cache for one reader that reads its files in order. */
+    public static ArchiveCache createSequential(Archive archive) {
+        return new ArchiveCache(archive, SEQUENTIAL_PAGE_BYTES, 2);
     }
 
     public DiskFile open(String key) {
@@ -38,7 +43,11 @@ public final class ArchiveCache {
         if (size == Archive.ABSENT) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, key, null);
         }
-        return new ObjectFile(key, size);
+        return open(new SplitObject(archive, key, size));
+    }
+
+    public DiskFile open(SplitObject object) {
+        return new ObjectFile(object);
     }
 
     private synchronized byte @Nullable [] findPage(PageKey key) {
@@ -53,12 +62,14 @@ public final class ArchiveCache {
     }
 
     private final class ObjectFile implements DiskFile {
+        private final SplitObject object;
         private final String key;
         private final long size;
 
-        ObjectFile(String key, long size) {
-            this.key = key;
-            this.size = size;
+        ObjectFile(SplitObject object) {
+            this.object = object;
+            key = object.key();
+            size = object.size();
         }
 
         @Override
@@ -101,7 +112,7 @@ public final class ArchiveCache {
         private byte[] fetchPages(long firstPageNumber, long endOffset) {
             long startOffset = firstPageNumber * pageBytes;
             var bytes = new byte[(int) (Math.min(size, Math.ceilDiv(endOffset, pageBytes) * pageBytes) - startOffset)];
-            archive.read(key, startOffset, bytes, 0, bytes.length);
+            object.read(startOffset, bytes, 0, bytes.length);
             for (int start = 0; start < bytes.length; start += pageBytes) {
                 int end = Math.min(bytes.length, start + pageBytes);
                 byte[] page = bytes.length <= pageBytes ? bytes : Arrays.copyOfRange(bytes, start, end);

@@ -69,6 +69,11 @@ public final class RestoredArchive implements Archive {
     }
 
     @Override
+    public long getMaxObjectBytes() {
+        return own.getMaxObjectBytes();
+    }
+
+    @Override
     public StoreState getStoreState() {
         return own.getStoreState();
     }
