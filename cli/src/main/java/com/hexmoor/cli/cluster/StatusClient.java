@@ -39,7 +39,7 @@ public final class StatusClient {
                 try {
                     return askGateways(ClientConfig.load(files.getClientFile()));
                 } catch (IOException e) {
-                    NodeConfig self = cluster.nodes().stream()
+                    NodeConfig self = cluster.findActiveNodes().stream()
                             .filter(node -> Files.isReadable(files.getNodeKeyFile(node.id())))
                             .findFirst()
                             .orElseThrow(() -> e);

@@ -123,7 +123,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     void start(Function<NodeRuntime, Node> nodeFactory) {
         ClientConnector connector = InProcessLink.createConnector(loop, this);
         var tokens = new TokenChecker(transport, self, connector, control);
-        var controlServer = new ControlServer(loop, this::getStatus, tokens);
+        var controlServer = new ControlServer(transport, this::getStatus, tokens);
         transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
         listenForClients(connector, new OperationsRoutes(transport, this::getStatus, metrics, tokens, control));
         log(
@@ -279,6 +279,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public void adoptLayout(Layout layout) {
         membership.adoptLayout(layout);
+    }
+
+    @Override
+    public boolean isLayoutDisputed() {
+        return membership.isLayoutDisputed();
     }
 
     @Override

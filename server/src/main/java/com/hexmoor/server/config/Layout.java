@@ -75,11 +75,12 @@ public record Layout(
                 .toList());
     }
 
-    /** Returns whether this layout gives every ledger and node of earlier the same index. */
+    /** Returns whether this layout gives every ledger and node of earlier the same index, and revives no removed node. */
     public boolean isExtensionOf(Layout earlier) {
         return ledgers.size() >= earlier.ledgers.size()
                 && ledgers.subList(0, earlier.ledgers.size()).equals(earlier.ledgers)
                 && nodes.size() >= earlier.nodes.size()
+                && removedNodes.containsAll(earlier.removedNodes)
                 && earlier.nodes.stream().allMatch(node -> isSameNode(node, nodes.get(node.index())));
     }
 

@@ -133,9 +133,7 @@ public final class LayoutChanges {
     /** Throws IllegalArgumentException unless an administrator may replace current with next. */
     public static void validateSuccessor(Layout current, Layout next) {
         require(
-                next.version() == current.version() + 1
-                        && next.isExtensionOf(current)
-                        && next.removedNodes().containsAll(current.removedNodes()),
+                next.version() == current.version() + 1 && next.isExtensionOf(current),
                 "layout version %d does not extend version %d",
                 next.version(),
                 current.version());

@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Wraps a node's logic, and holds its current layout. Layouts spread along the links that exist anyway: a node that is
  * greeted with a newer version holds that link's messages until it has fetched the layout. Only the sequencers
- * introduce a version, after they have committed it.
+ * introduce a version, after they have committed it. A cluster.toml can be edited, so a node spreads the layout of its
+ * file only once the log or a peer has confirmed it.
  */
 public final class Membership implements Node {
-    /** A {@link Greeting}. */
+    /** A {@link Greeting}, then a boolean: whether its layout is confirmed. Protocol version 2 omits it, meaning true. */
     static final int GREETING = 120;
 
     /** No body. */
@@ -49,12 +50,19 @@ public final class Membership implements Node {
         final MessageFragments fragments = new MessageFragments();
         final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
         long heldBytes;
-        long peerLayoutVersion;
+
+        @Nullable
+        Greeting peerGreeting;
+
         int protocolVersion = Greeting.OLDEST_PROTOCOL;
         long expiryNanos = Long.MAX_VALUE;
 
         /** The node learns of an accepted link only by its first message. */
         boolean isKnownToNode;
+
+        long getPeerLayoutVersion() {
+            return peerGreeting == null ? 0 : peerGreeting.layoutVersion();
+        }
     }
 
     private record Refusal(String reason, long loggedNanos, long latestNanos) {}
@@ -69,11 +77,17 @@ public final class Membership implements Node {
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
     private Layout layout;
+
+    /** Whether layout is the initial one, or is known to be committed. Only such a layout is stored. */
+    private boolean isConfirmed;
+
+    private boolean hasSeenEarlierLayout;
+    private boolean isReleaseDue;
     private Greeting greeting;
     private volatile ClusterConfig cluster;
 
     /**
-     * Loads the stored layout from disk, which replaces that of fileConfig unless it is older.
+     * Loads the stored layout from disk, which replaces that of fileConfig.
      *
      * @param onChanged receives each later configuration before the node does
      */
@@ -88,7 +102,8 @@ public final class Membership implements Node {
         this.onChanged = onChanged;
         store = new LayoutStore(disk);
         Layout stored = store.loadLayout();
-        layout = stored != null && stored.version() >= fileConfig.layout().version() ? stored : fileConfig.layout();
+        layout = stored != null ? stored : fileConfig.layout();
+        isConfirmed = stored != null || layout.version() == 0;
         greeting = Greeting.createFor(layout);
         cluster = fileConfig.withLayout(layout.withAddressesOf(fileConfig.layout()));
         selfIndex = layout.getNode(selfId).index();
@@ -119,7 +134,7 @@ public final class Membership implements Node {
 
     /** See {@link NodeRuntime#adoptLayout}. */
     public void adoptLayout(Layout next) {
-        if (next.version() <= layout.version()) {
+        if (next.version() < layout.version() || (next.version() == layout.version() && isConfirmed)) {
             return;
         }
         if (!next.isExtensionOf(layout)) {
@@ -128,12 +143,19 @@ public final class Membership implements Node {
         }
         saveLayout(next);
         layout = next;
+        isConfirmed = true;
+        isReleaseDue = true;
         greeting = Greeting.createFor(next);
         cluster = fileConfig.withLayout(next.withAddressesOf(fileConfig.layout()));
         runtime.log(Level.INFO, "layout_changed", "version", next.version());
         onChanged.accept(cluster);
-        links.forEach((link, state) -> {
+        new LinkedHashMap<>(links).forEach((link, state) -> {
             sendGreeting(link);
+            // A peer's edited file can have the version that the sequencers have now given to another layout.
+            String conflict = state.peerGreeting == null ? null : greeting.findConflict(state.peerGreeting);
+            if (conflict != null) {
+                refuseLink(link, conflict);
+            }
             if (next.isRemoved(link.getPeer())) {
                 state.expiryNanos = Math.min(state.expiryNanos, runtime.getNanoTime() + DRAIN_NANOS);
             }
@@ -160,6 +182,9 @@ public final class Membership implements Node {
 
     @Override
     public long doWork(long nowNanos) {
+        if (isReleaseDue) {
+            releaseHeldMessages();
+        }
         return getNode().doWork(nowNanos);
     }
 
@@ -169,15 +194,20 @@ public final class Membership implements Node {
         refusalsByPeer
                 .values()
                 .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
-        if (refusalsByPeer.isEmpty()) {
+        boolean isDisputed = isLayoutDisputed();
+        if (refusalsByPeer.isEmpty() && !isDisputed) {
             return status;
         }
         var problems = new ArrayList<String>();
+        if (isDisputed) {
+            problems.add("its cluster.toml has layout_version=" + layout.version()
+                    + ", which no peer knows to be committed; if the file was edited, undo the edit");
+        }
         refusalsByPeer.forEach(
                 (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
         problems.addAll(status.problems());
         return new NodeStatus(
-                status.ready(),
+                status.ready() && !isDisputed,
                 status.leader(),
                 status.position(),
                 status.replicas(),
@@ -200,7 +230,12 @@ public final class Membership implements Node {
     /** See {@link NodeRuntime#getPeerLayoutVersion}. */
     public long getPeerLayoutVersion(Link link) {
         LinkState state = links.get(link);
-        return state == null ? 0 : state.peerLayoutVersion;
+        return state == null ? 0 : state.getPeerLayoutVersion();
+    }
+
+    /** See {@link NodeRuntime#isLayoutDisputed}. */
+    public boolean isLayoutDisputed() {
+        return !isConfirmed && hasSeenEarlierLayout;
     }
 
     /** A node that restarted with an older layout could delete a replica that it has gained since, so that case blocks. */
@@ -225,17 +260,25 @@ public final class Membership implements Node {
     }
 
     private void sendGreeting(Link link) {
-        link.send(greeting.encode(new ByteWriter(32).writeByte(GREETING)));
+        link.send(greeting.encode(new ByteWriter(32).writeByte(GREETING)).writeBoolean(isConfirmed));
     }
 
     private void routeMessage(Link link, LinkState state, ByteReader message) {
         int type = message.hasRemaining() ? message.getArray()[message.getOffset()] : 0;
+        if (isExpired(state) && type != FETCH_LAYOUT) {
+            // The link stays open, so that the removed node can fetch the layout and stop.
+            return;
+        }
         switch (type) {
-            case GREETING -> onGreeting(link, state, Greeting.decode(skipType(message)));
-            case FETCH_LAYOUT -> MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
+            case GREETING -> onGreeting(link, state, skipType(message));
+            case FETCH_LAYOUT -> {
+                if (isConfirmed) {
+                    MessageFragments.sendMessage(link, layout.encode(new ByteWriter().writeByte(LAYOUT)));
+                }
+            }
             case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
             case MessageFragments.FRAGMENT -> {
-                ByteReader whole = isExpired(state) ? null : state.fragments.addFragment(skipType(message));
+                ByteReader whole = state.fragments.addFragment(skipType(message));
                 if (whole != null) {
                     routeMessage(link, state, whole);
                 }
@@ -245,11 +288,7 @@ public final class Membership implements Node {
     }
 
     private void onNodeMessage(Link link, LinkState state, ByteReader message) {
-        if (isExpired(state)) {
-            // The link stays open, so that the removed node can fetch the layout and stop.
-            return;
-        }
-        if (state.peerLayoutVersion <= layout.version() && state.heldMessages.isEmpty()) {
+        if (state.getPeerLayoutVersion() <= layout.version() && state.heldMessages.isEmpty()) {
             deliverMessage(link, state, message);
             return;
         }
@@ -269,14 +308,20 @@ public final class Membership implements Node {
         getNode().onMessage(link, message);
     }
 
-    private void onGreeting(Link link, LinkState state, Greeting peer) {
+    private void onGreeting(Link link, LinkState state, ByteReader message) {
+        Greeting peer = Greeting.decode(message);
+        boolean isPeerConfirmed = !message.hasRemaining() || message.readBoolean();
         String conflict = greeting.findConflict(peer);
         if (conflict != null) {
             refuseLink(link, conflict);
             return;
         }
         state.protocolVersion = greeting.negotiateProtocol(peer);
-        state.peerLayoutVersion = peer.layoutVersion();
+        state.peerGreeting = peer;
+        hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();
+        if (peer.layoutVersion() == layout.version() && isPeerConfirmed) {
+            adoptLayout(layout);
+        }
         if (peer.layoutVersion() > layout.version()) {
             link.send(new ByteWriter(1).writeByte(FETCH_LAYOUT));
         } else {
@@ -294,9 +339,14 @@ public final class Membership implements Node {
             adoptLayout(next);
             getNode().onClusterChanged(previous);
         }
+        releaseHeldMessages();
+    }
+
+    private void releaseHeldMessages() {
+        isReleaseDue = false;
         // The node may open links while it handles a message.
         new LinkedHashMap<>(links).forEach((link, state) -> {
-            while (state.peerLayoutVersion <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
+            while (state.getPeerLayoutVersion() <= layout.version() && !state.heldMessages.isEmpty() && link.isOpen()) {
                 state.heldBytes -= state.heldMessages.getFirst().getRemaining();
                 deliverMessage(link, state, state.heldMessages.removeFirst());
             }

@@ -2,26 +2,30 @@ package com.hexmoor.server.monitoring;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.net.ManagedLink;
+import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
 import java.util.function.Supplier;
 
-/** Answers other nodes' control requests. */
+/** Answers the control requests of the other nodes that are not removed. */
 public final class ControlServer implements ManagedLink.Listener {
-    private final NodeLoop loop;
+    private final Transport transport;
     private final Supplier<NodeStatus> status;
     private final TokenChecker tokens;
 
-    public ControlServer(NodeLoop loop, Supplier<NodeStatus> status, TokenChecker tokens) {
-        this.loop = loop;
+    public ControlServer(Transport transport, Supplier<NodeStatus> status, TokenChecker tokens) {
+        this.transport = transport;
         this.status = status;
         this.tokens = tokens;
     }
 
     @Override
     public void onMessage(Link link, ByteReader request) {
+        if (transport.getCluster().layout().isRemoved(link.getPeer())) {
+            link.close();
+            return;
+        }
         ByteWriter reply = new ByteWriter().writeVarint(request.readVarint());
         switch (request.readByte()) {
             case ControlProtocol.GET_STATUS -> {
@@ -30,7 +34,8 @@ public final class ControlServer implements ManagedLink.Listener {
             }
             case ControlProtocol.CHECK_TOKEN ->
                 tokens.checkLocally(request.readString())
-                        .thenAcceptAsync(verdict -> link.send(reply.writeString(verdict.name())), loop::post);
+                        .thenAcceptAsync(
+                                verdict -> link.send(reply.writeString(verdict.name())), transport.getLoop()::post);
             default -> link.close();
         }
     }

@@ -19,6 +19,11 @@ public interface NodeRuntime {
         throw new UnsupportedOperationException("this runtime has a fixed layout");
     }
 
+    /** Returns whether the layout comes only from this node's cluster.toml, and a peer has an earlier version. */
+    default boolean isLayoutDisputed() {
+        return false;
+    }
+
     /** Returns the layout version that the peer of link had when it sent its latest message. */
     default long getPeerLayoutVersion(Link link) {
         return getCluster().layout().version();

@@ -139,6 +139,11 @@ final class Proposer {
         if (command.isObsolete(state.getTokens(), getLayout())) {
             return null;
         }
+        if (command.entryType() == SequencerState.LAYOUT_ENTRY && runtime.isLayoutDisputed()) {
+            String message = "the leader's cluster.toml has layout_version="
+                    + getLayout().version() + ", which is not known to be committed";
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+        }
         Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), maxTokenTableBytes);
         if (refusal == null) {
             appendCommand(command.entryType(), command.payload());
@@ -148,7 +153,7 @@ final class Proposer {
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     void finishMove(Layout.Move move) {
-        if (getLayout().version() == runtime.getCluster().layout().version()) {
+        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
             appendCommand(
                     SequencerState.LAYOUT_ENTRY,
                     LayoutChanges.finishMove(getLayout(), move).toBytes());

@@ -8,8 +8,10 @@ import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
 import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.monitoring.ControlClient;
 import com.hexmoor.server.process.net.FrameDecoder;
 import com.hexmoor.server.process.net.LinkPurpose;
 import com.hexmoor.server.process.tls.CertificateAuthority;
@@ -18,8 +20,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
@@ -65,6 +70,29 @@ class AuthenticationTest {
             TestNodes.writeFrames(socket, greeting, MESSAGE);
             assertThat(node.takeEvent().link().getPeer()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void removedNodeReadsNoStatus() throws Exception {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of());
+        NodeProcess sequencer = nodes.start(0).process;
+        ControlClient control = nodes.start(TestNodes.GATEWAY).process.getControl();
+        assertThat(control.readStatus(0)).succeedsWithin(Duration.ofMinutes(1));
+
+        Layout initial = nodes.readCluster().layout();
+        var next = new Layout(1, initial.ledgers(), initial.nodes(), List.of(TestNodes.GATEWAY), List.of());
+        sequencer
+                .getLoop()
+                .compute(() -> {
+                    sequencer.adoptLayout(next);
+                    return next;
+                })
+                .join();
+
+        assertThat(control.readStatus(0))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withCauseInstanceOf(ClosedChannelException.class);
     }
 
     @Test

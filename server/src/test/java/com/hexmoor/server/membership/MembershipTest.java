@@ -72,6 +72,65 @@ class MembershipTest {
         assertThat(cluster.getMachine(gateway).getProcess()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sequencer-1", "gateway-0", "gateway-1"})
+    void layoutFromAnEditedFileDoesNotSpread(String editedId) {
+        int edited = CONFIG.getNode(editedId).index();
+        cluster.getMachine(edited).setFileConfig(createEditedConfig(100));
+        List.of(0, edited).forEach(this::startNode);
+        Layout committed = LayoutChanges.removeNode(CONFIG.layout(), "gateway-1");
+        getProcess(0).adoptLayout(committed);
+
+        sendMessage(edited, 0);
+
+        assertThat(getProcess(0).getCluster().layout()).isEqualTo(committed);
+        assertThat(deliveries).isEmpty();
+        assertThat(cluster.getMachine(edited).getStatus().ready()).isFalse();
+        assertThat(cluster.getMachine(edited).getStatus().problems())
+                .singleElement()
+                .asString()
+                .contains("layout_version=100");
+    }
+
+    @Test
+    void editedFileDoesNotReplaceAStoredLayout() {
+        startNode(0);
+        getProcess(0).adoptLayout(GROWN);
+        cluster.getScheduler().runFor(SECOND);
+        cluster.getMachine(0).crash();
+
+        cluster.getMachine(0).setFileConfig(createEditedConfig(100));
+        startNode(0);
+
+        assertThat(getProcess(0).getCluster().layout()).isEqualTo(GROWN);
+    }
+
+    @Test
+    void heldMessagesAreDroppedWhenAnotherLayoutGetsTheirVersion() {
+        cluster.getMachine(1).setFileConfig(createEditedConfig(GROWN.version()));
+        List.of(0, 1).forEach(this::startNode);
+        sendMessage(1, 0);
+
+        getProcess(0).execute(() -> getProcess(0).adoptLayout(GROWN));
+        cluster.getScheduler().runFor(SECOND);
+
+        assertThat(deliveries).isEmpty();
+        assertThat(cluster.getLogEvents()).extracting(LogEvent::name).contains("link_refused");
+    }
+
+    @Test
+    void layoutFromAFileSpreadsOnceAPeerHasConfirmedIt() {
+        cluster.getMachine(1).setFileConfig(CONFIG.withLayout(GROWN));
+        List.of(0, 1, 2).forEach(this::startNode);
+        getProcess(0).adoptLayout(GROWN);
+        sendMessage(1, 2);
+        assertThat(deliveries).isEmpty();
+
+        sendMessage(1, 0);
+
+        assertThat(deliveries).containsExactly(3, 3);
+    }
+
     @Test
     void linkUsesTheNewestCommonProtocolVersion() {
         var older = new Greeting(2, 3, 0, 0, 1, 1);
@@ -84,6 +143,10 @@ class MembershipTest {
 
     private static ClusterConfig createConfig(String... ledgers) {
         return new Topology(List.of(ledgers), 1, 2, 0).createCluster(new UUID(0, 1), "", new Settings(Map.of()));
+    }
+
+    private static ClusterConfig createEditedConfig(long layoutVersion) {
+        return CONFIG.withLayout(new Layout(layoutVersion, CONFIG.ledgers(), CONFIG.nodes(), List.of(), List.of()));
     }
 
     private void startNode(int nodeIndex) {

@@ -74,6 +74,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     @Override
+    public boolean isLayoutDisputed() {
+        return getMembership().isLayoutDisputed();
+    }
+
+    @Override
     public long getPeerLayoutVersion(Link link) {
         return getMembership().getPeerLayoutVersion(link);
     }
