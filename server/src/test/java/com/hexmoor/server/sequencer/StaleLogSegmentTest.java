@@ -46,6 +46,7 @@ class StaleLogSegmentTest {
         assertThat(group.listSegments(sequencer)).hasSizeGreaterThan(1);
         byte[] staleContent = disk.readFile(path);
         group.crashGateway(1);
+        group.cluster.getNetwork().unblock((sequencer + 1) % 3, (sequencer + 2) % 3);
         group.scheduler.runFor(SECOND);
         group.cluster.getNetwork().heal();
         group.commitChunks(USD, 60);
@@ -53,6 +54,9 @@ class StaleLogSegmentTest {
         group.checkAcknowledgements();
 
         group.getMachine(sequencer).crash();
+        assertThat(Arrays.mismatch(disk.readFile(path), staleContent))
+                .as("the offset of the first replaced entry")
+                .isBetween(0, 1000);
         disk.replaceFile(path, staleContent);
         if (isNextSegmentDropped) {
             group.listSegments(sequencer).subList(1, 4).forEach(disk::delete);
