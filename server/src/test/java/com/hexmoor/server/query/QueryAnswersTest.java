@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.storage.DiskReserve;
@@ -175,19 +176,29 @@ class QueryAnswersTest {
 
     @Test
     void aNamedNodeAnswersFromItsOwnAccountsAtAnOldPosition() {
-        var cluster = new QueryCluster(1, 1, ITEM_COUNT, ARCHIVE_SETTINGS);
+        checkNamedNodeCaptures(2000, ARCHIVE_SETTINGS);
+    }
+
+    @Test
+    @ExpectedFailure("captures of the named node")
+    void aNamedNodeAnswersFromItsOwnAccountsAfterManyCheckpoints() {
+        checkNamedNodeCaptures(1000, Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64"));
+    }
+
+    private static void checkNamedNodeCaptures(long position, Map<String, String> settings) {
+        var cluster = new QueryCluster(1, 1, ITEM_COUNT, settings);
         cluster.advanceAll(ITEM_COUNT, ITEM_COUNT);
         ModelReplica replica = cluster.replicas.getFirst().getFirst();
-        List<Reply.Account> expected = listAccounts(cluster, 0, 2000, List.of(), 1000);
+        List<Reply.Account> expected = listAccounts(cluster, 0, position, List.of(), 1000);
         assertThat(replica.captureCount).isZero();
 
         var request = new Request.ListAccounts(
-                2000, 0, 0, 1000, cluster.zones.getFirst().getConfig().id());
+                position, 0, 0, 1000, cluster.zones.getFirst().getConfig().id());
         Reply.Accounts page = cluster.call(
                 Reply.Accounts.class,
-                (caller, onReply) -> cluster.service.listAccounts(2000, request, List.of(), caller, onReply));
+                (caller, onReply) -> cluster.service.listAccounts(position, request, List.of(), caller, onReply));
         assertThat(page.accounts()).isEqualTo(expected);
-        assertThat(replica.captureCount).isEqualTo(1);
+        assertThat(replica.captureCount).as("captures of the named node").isEqualTo(1);
     }
 
     @Test

@@ -14,11 +14,21 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
     /** Reads the index of a full segment. It takes over file, and closes it on failure. */
     static Segment open(DiskFile file, String path, long number) {
         try (var shared = new SharedFile(file, path)) {
-            SegmentFooter footer = SegmentFooter.read(file, path, number);
-            var index = new SegmentIndex();
-            index.addEncoded(HistoryFormat.readBlock(file, path, footer.indexOffset()));
-            return new Segment(number, footer.range().afterPosition(), shared.retain(), index);
+            return readIndex(shared, SegmentFooter.read(file, path, number)).retain();
         }
+    }
+
+    /** Like {@link #verifyBlocks} for a copy of a full segment, which stays open. */
+    static SegmentFooter verifyCopy(DiskFile file, String path) {
+        SegmentFooter footer = SegmentFooter.read(file, path);
+        readIndex(new SharedFile(file, path), footer).verifyBlocks();
+        return footer;
+    }
+
+    private static Segment readIndex(SharedFile shared, SegmentFooter footer) {
+        var index = new SegmentIndex();
+        index.addEncoded(HistoryFormat.readBlock(shared.file, shared.path, footer.indexOffset()));
+        return new Segment(footer.range().number(), footer.range().afterPosition(), shared, index);
     }
 
     boolean contains(long position) {

@@ -54,8 +54,7 @@ final class SegmentRepair {
     static boolean installCopy(SegmentStore store, SharedFile copy, Predicate<SegmentRange> isExpected) {
         SegmentFooter footer;
         try {
-            HistoryFormat.verifyBlocks(copy.file, copy.path);
-            footer = SegmentFooter.read(copy.file, copy.path);
+            footer = Segment.verifyCopy(copy.file, copy.path);
         } catch (CorruptDataException damagedCopy) {
             return false;
         }

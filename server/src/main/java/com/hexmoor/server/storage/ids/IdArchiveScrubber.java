@@ -4,12 +4,17 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.StorageQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies one archived partition in each step, with the summaries that lead to it, and restores them from local copies. */
+/**
+ * Verifies one sealed partition in each step, with the summaries that lead to it. It restores archived ones from local
+ * copies. Damage to one that is only local is corruption.
+ */
 final class IdArchiveScrubber {
     private static final long STEP_INTERVAL_NANOS = 30_000_000_000L;
 
-    private final IdArchive archive;
+    private final IdDirectory directory;
+    private final @Nullable IdArchive archive;
     private final SealedFiles sealedFiles;
     private final StorageQueue queue;
     /** The next step takes the first partition that ends after it. */
@@ -19,7 +24,13 @@ final class IdArchiveScrubber {
     private boolean isRunning;
 
     /** It starts at a random position, so that restarts and the other replicas cover different partitions. */
-    IdArchiveScrubber(NodeRuntime runtime, IdArchive archive, SealedFiles sealedFiles, long sealedPosition) {
+    IdArchiveScrubber(
+            NodeRuntime runtime,
+            IdDirectory directory,
+            @Nullable IdArchive archive,
+            SealedFiles sealedFiles,
+            long sealedPosition) {
+        this.directory = directory;
         this.archive = archive;
         this.sealedFiles = sealedFiles;
         queue = new StorageQueue(runtime, "id-scrub");
@@ -56,13 +67,35 @@ final class IdArchiveScrubber {
         return 0;
     }
 
+    private long scrubLocalFile(SealedName name, @Nullable IdFile file) {
+        if (file == null) {
+            throw new CorruptDataException("file " + name.text() + " is missing, and is not archived");
+        }
+        if (!name.isPartition()) {
+            return scrubNextChild(IdSummary.decode(file.readAll(), file.name));
+        }
+        IdFileVerifier.verifyFile(file.handle, file.name);
+        return name.getLastPosition();
+    }
+
     private long scrubNextChild(IdSummary summary) {
         for (IdSummary.Child child : summary.children()) {
             SealedName name = child.name();
             if (name.getLastPosition() <= position) {
                 continue;
             }
-            if (sealedFiles.isArchived(name) && archive.scrubObject(name) && !name.isPartition()) {
+            // An archived file may be deleted at any time, so it is opened before that check.
+            IdFile local = directory.openIfPresent(name.text());
+            try {
+                if (!sealedFiles.isArchived(name)) {
+                    return scrubLocalFile(name, local);
+                }
+            } finally {
+                if (local != null) {
+                    local.release();
+                }
+            }
+            if (archive != null && archive.scrubObject(name) && !name.isPartition()) {
                 IdSummary next;
                 try {
                     next = IdSummary.decode(archive.readAll(name), name.text());

@@ -79,7 +79,7 @@ public final class IdIndex {
     private final ColdChecks checks;
     private final @Nullable IdArchiveProbe probe;
     private final ArchivedIntervals archivedIntervals;
-    private final @Nullable IdArchiveScrubber scrubber;
+    private final IdArchiveScrubber scrubber;
     private IdView view;
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
@@ -151,9 +151,7 @@ public final class IdIndex {
             throw exception;
         }
         view = new IdView(tiers, partitions);
-        scrubber = archive == null
-                ? null
-                : new IdArchiveScrubber(runtime, archive, sealedFiles, partitions.getSealedPosition());
+        scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
     }
 
     /**
@@ -391,9 +389,7 @@ public final class IdIndex {
 
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
-        if (scrubber != null) {
-            scrubber.close();
-        }
+        scrubber.close();
         if (probe != null) {
             probe.close();
         }
@@ -455,9 +451,9 @@ public final class IdIndex {
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
-        if (archive != null && scrubber != null) {
+        deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
+        if (archive != null) {
             archive.logFailures(nowNanos);
-            deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
         }
         needsMaintenance = rebuilder.isRunning()
                 || buffers.isFlushing()

@@ -87,6 +87,14 @@ class IdFileDamageTest {
     }
 
     @Test
+    void theScrubFindsDamageInsideAPartitionThatIsOnlyLocal() {
+        addIds(9500);
+        disk.flipBit(fixture.listFiles(".partition").get(3), 3 * IdLayout.PAGE_BYTES, 0);
+        assertThatThrownBy(() -> fixture.harness.runFor(400 * Scheduler.SECOND))
+                .hasMessageContaining("does not match its hash");
+    }
+
+    @Test
     void aSealedOriginalWithoutAnOutcomeIsCorruption() {
         addIds(100);
         fixture.recordOutcome = Outcome.UNDECIDED;
