@@ -9,7 +9,7 @@ package com.hexmoor.server.graph;
 public class Bounds {
     static final long WIDTH_UNIT = 1L << 40;
 
-    private static final long MAX_WIDTH = (1L << 62) / WIDTH_UNIT;
+    private static final long MAX_WIDTH = Long.divideUnsigned(1L << 63, WIDTH_UNIT);
 
     private long low;
     private long high;
@@ -41,6 +41,16 @@ public class Bounds {
         width += getWidth(amount);
     }
 
+    /**
+     * Adds an undecided amount that commits only if the balance before it is at least minimum, so that a debit lowers the bound
+     * to no less than their sum. {@link #decide} cannot undo this.
+     */
+    void addConditional(long amount, long minimum) {
+        long shortfall = amount < 0 && isInterval() && low < minimum && minimum <= high ? minimum - low : 0;
+        addUndecided(amount);
+        low += shortfall == 0 ? 0 : Math.min(shortfall, -amount);
+    }
+
     /** Adds count undecided amounts of width 1, whose negative and positive ones have these sums. */
     void addSums(long negativeSum, long positiveSum, int count) {
         low += negativeSum;
@@ -57,7 +67,7 @@ public class Bounds {
     }
 
     public long evaluate(long minimum, long maximum, int code, boolean exactOnly) {
-        if (width == 0 || (!exactOnly && width < MAX_WIDTH && low <= high)) {
+        if (width == 0 || (!exactOnly && isInterval())) {
             return LegRead.evaluate(low, high, minimum, maximum, code);
         }
         return exactOnly ? LegRead.UNSETTLED : LegRead.evaluate(Long.MIN_VALUE, Long.MAX_VALUE, minimum, maximum, code);
@@ -66,6 +76,10 @@ public class Bounds {
     /** Returns whether the lower bound exceeds floor by less than the distance between the bounds. */
     boolean isWithinWidthOf(double floor) {
         return low - floor < (double) high - low;
+    }
+
+    private boolean isInterval() {
+        return width < MAX_WIDTH && low <= high;
     }
 
     static long getWidth(long amount) {

@@ -128,7 +128,9 @@ final class QueueTracker {
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
             settleCheck(entry, bounds, graph);
-            entry = entry.isUpdate ? queue.sentinel : stepOver(entry, bounds);
+            bounds.addConditional(entry.amount, entry.getMinimum());
+            bounds.addCommitted(entry.next.delta);
+            entry = entry.isUpdate ? queue.sentinel : entry.next;
         }
         return visitedCount;
     }

@@ -150,6 +150,32 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
     }
 
     @Test
+    void waitingDebitsDoNotLowerTheBoundBelowTheOverdraftLimit() {
+        startAccount(Scheduling.BOUNDS, 100);
+        long[] amounts = {-60, -50, -50, -50, 120, -100, -21};
+        for (int index = 0; index < amounts.length; index++) {
+            addTransfer(index + 1, amounts[index]);
+        }
+        for (long position = 2; position <= amounts.length; position++) {
+            passRemoteLegs(position);
+        }
+        graph.rescan();
+        graph.rescan();
+
+        assertThat(outcomes).isEqualTo(Map.of(5L, Outcome.COMMITTED, 6L, Outcome.COMMITTED));
+    }
+
+    @Test
+    void boundsSettleACreditWhileHalfOfTheRangeIsUndecided() {
+        startAccount(Scheduling.BOUNDS, 1L << 62);
+        addTransfer(1, -(1L << 62));
+        addTransfer(2, 1);
+        passRemoteLegs(2);
+
+        assertThat(outcomes).isEqualTo(Map.of(2L, Outcome.COMMITTED));
+    }
+
+    @Test
     void aLongStalledQueueIsVisitedRarely() {
         int transferCount = 100_000;
         startAccount(Scheduling.BOUNDS, 100);
