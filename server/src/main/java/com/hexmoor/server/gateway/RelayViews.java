@@ -27,6 +27,9 @@ final class RelayViews {
     /** A report is stale once another relay's is this much newer. The gateway's own pause thus makes none stale. */
     private static final long STALE_NANOS = 500_000_000;
 
+    /** Each relay reports at least every 100 ms, so a longer time without any report is this gateway's pause or isolation. */
+    private static final long MAX_REPORT_GAP_NANOS = 150_000_000;
+
     /** A subscription to one relay. */
     static final class Relay {
         final NodeConfig config;
@@ -35,6 +38,7 @@ final class RelayViews {
         /** Empty while the relay's last report is stale. */
         private BitSet servedLedgers = new BitSet();
 
+        /** The value of reportClockNanos at the relay's last report. */
         private long reportNanos;
 
         private Relay(NodeConfig config) {
@@ -62,6 +66,9 @@ final class RelayViews {
 
     private final BitSet changedLedgers = new BitSet();
     private long lastReportNanos;
+    /** A clock that stops while no report arrives. */
+    private long reportClockNanos;
+
     private long highestPosition;
 
     RelayViews(NodeRuntime runtime, PeerLinks peerLinks, long session) {
@@ -173,8 +180,10 @@ final class RelayViews {
         if (relay == null || !link.equals(relay.link)) {
             return;
         }
-        lastReportNanos = runtime.getNanoTime();
-        relay.reportNanos = lastReportNanos;
+        long nowNanos = runtime.getNanoTime();
+        reportClockNanos += Math.min(nowNanos - lastReportNanos, MAX_REPORT_GAP_NANOS);
+        lastReportNanos = nowNanos;
+        relay.reportNanos = reportClockNanos;
         highestPosition = Math.max(highestPosition, health.position());
         long lagMillis =
                 commitSamples.measureLagNanos(health.position(), lastReportNanos) / GatewaySettings.NANOS_PER_MILLI;
@@ -183,7 +192,7 @@ final class RelayViews {
                         ledger, relay, new Report(relay, view, Math.clamp(lagMillis, 0, Integer.MAX_VALUE))));
         setServedLedgers(relay, health.servedLedgers());
         for (Relay other : relays.values()) {
-            if (lastReportNanos - other.reportNanos >= STALE_NANOS && !other.servedLedgers.isEmpty()) {
+            if (reportClockNanos - other.reportNanos >= STALE_NANOS && !other.servedLedgers.isEmpty()) {
                 setServedLedgers(other, new BitSet());
             }
         }

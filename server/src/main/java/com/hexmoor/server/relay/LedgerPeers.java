@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the configuration routes to it, and any other ledger while one of its replicas is attached.
  */
 final class LedgerPeers {
+    /** Health is updated at least every 100 ms, so the rest of a longer gap is this relay's own pause. */
+    private static final long MAX_UPDATE_GAP_NANOS = 150_000_000;
+
     private final NodeRuntime runtime;
     private final Feeds feeds;
     private final TreeRole role;
@@ -39,6 +42,7 @@ final class LedgerPeers {
     private BitSet servedLedgers = new BitSet();
 
     private int lastReplicaNumber = FeedProtocol.NO_SUBJECT;
+    private long lastUpdateNanos;
 
     LedgerPeers(
             NodeRuntime runtime,
@@ -149,6 +153,7 @@ final class LedgerPeers {
 
     /** Updates each ledger's lag estimates and publishers, and stops serving the ledgers that need it no longer. */
     RelayHealth updateHealth(BatchWindow window, long nowNanos) {
+        discountOwnPause(nowNanos);
         var ledgers = new TreeMap<Integer, ClusterHealth.Ledger>();
         servedLedgers.stream().forEach(ledger -> {
             LedgerMonitor monitor = getOrCreateMonitor(ledger);
@@ -160,6 +165,17 @@ final class LedgerPeers {
             }
         });
         return new RelayHealth(window.getHead().position(), servedLedgers, ledgers);
+    }
+
+    /** The reports that the replicas sent during a pause may still be unread, so it does not count as their silence. */
+    private void discountOwnPause(long nowNanos) {
+        long pauseNanos = nowNanos - lastUpdateNanos - MAX_UPDATE_GAP_NANOS;
+        if (pauseNanos > 0) {
+            nodes.values().stream()
+                    .flatMap(node -> node.replicas.stream())
+                    .forEach(replica -> replica.reportNanos = Math.min(nowNanos, replica.reportNanos + pauseNanos));
+        }
+        lastUpdateNanos = nowNanos;
     }
 
     private void setServed(int ledger, boolean isServed) {
