@@ -76,7 +76,6 @@ public final class LedgerEngine {
         Settings settings = runtime.getCluster().settings();
         this.ledger = ledger;
         this.accounts = accounts;
-        captures = new AccountCaptures(accounts);
         this.history = history;
         idKeys = new IdKeys(idIndex.getHasher());
         int hashRangeBits = settings.getInt("hash_range_bits", 20);
@@ -84,6 +83,7 @@ public final class LedgerEngine {
 
         recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
+        captures = new AccountCaptures(accounts, graph);
         applier = new ResultApplier(graph, recorder, history);
 
         publisher = new ChainPublisher(graph);
@@ -241,9 +241,17 @@ public final class LedgerEngine {
         return recorder.results;
     }
 
-    /** Reports account as of the cursor, now or once the operations on it are decided. */
-    public void observeAccount(long account, BalanceObserver observer, long itemId) {
-        accounts.observe(account, observer, itemId);
+    /** Reports account as of the cursor, now or once the operations on it are decided. Returns the handle of a read that waits, or else 0. */
+    public int observeAccount(long account, BalanceObserver observer, long itemId) {
+        return accounts.observe(account, observer, itemId);
+    }
+
+    /** Reports the unanswered ones of the reads with handles to observer, with STATE_RETRY, and frees their queues. */
+    public void cancelObservations(int[] handles, BalanceObserver observer) {
+        for (int handle : handles) {
+            accounts.queues.cancelRead(handle, observer);
+        }
+        graph.drain();
     }
 
     public int countWaitingObservers(long account) {
@@ -331,7 +339,7 @@ public final class LedgerEngine {
     private void hashAccounts(long lastPosition) {
         if (!isHashingAccounts) {
             isHashingAccounts = true;
-            AccountHash.capture(accounts, value -> {
+            AccountHash.capture(accounts, graph, value -> {
                 isHashingAccounts = false;
                 accountHash = new ReplicaReport.Hash(lastPosition + 1, ReplicaReport.Scope.ACCOUNTS, value);
             });

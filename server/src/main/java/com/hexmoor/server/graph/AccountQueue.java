@@ -104,8 +104,8 @@ public final class AccountQueue extends Bounds {
         return linkEntry(entry);
     }
 
-    /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. */
-    public void observe(BalanceObserver observer, long itemId, long overdraftLimit, int state) {
+    /** Reports the account to observer once every present entry is decided; overdraftLimit and state are current. Returns the read's handle. */
+    public int observe(BalanceObserver observer, long itemId, long overdraftLimit, int state) {
         Entry tail = sentinel.previous;
         long position = isEmpty() ? 0 : tail.position + (tail.isBalanceRead ? 0 : 1);
         Entry entry = createEntry(position, 0, Rank.ACCOUNT, Entry.SETTLED, 0, 0);
@@ -118,6 +118,13 @@ public final class AccountQueue extends Bounds {
         linkEntry(entry);
         observerCount++;
         pool.markDirty(this);
+        return entry.id;
+    }
+
+    void removeRead(Entry entry) {
+        entry.getDetail().observer = null;
+        observerCount--;
+        resolve(entry, false);
     }
 
     /** Returns whether a new leg may count as preceding every entry, because none of them reads the balance. */
@@ -198,9 +205,7 @@ public final class AccountQueue extends Bounds {
             Entry.Detail detail = entry.getDetail();
             requireNonNull(detail.observer)
                     .onBalance(detail.itemId, account, entry.delta, detail.overdraftLimit, detail.state);
-            detail.observer = null;
-            observerCount--;
-            resolve(entry, false);
+            removeRead(entry);
         }
         if (tracker != null) {
             tracker.advanceCursor(graph);

@@ -11,12 +11,10 @@ import java.util.BitSet;
  * the previous link, without any published link's amount, which the receiver adds itself if that link commits.
  */
 public final class ChainPublisher {
-    private static final int FILTER_MASK = (1 << 16) - 1;
-
     private final DependencyGraph graph;
 
-    /** The low bits of the handles of the unordered legs that new chains need. A collision only orders more legs. */
-    private final BitSet neededHandles = new BitSet();
+    /** The tags of the accounts whose unordered legs new chains need. */
+    private final BitSet neededTags = new BitSet();
 
     private long linkCount;
 
@@ -51,15 +49,17 @@ public final class ChainPublisher {
     }
 
     private void orderLegsOfNewChains() {
+        long legCount = 0;
         for (int index = 0; index < graph.pool.trackers.size(); index++) {
             QueueTracker tracker = graph.pool.trackers.get(index);
             if (tracker.unsettledCount > 0 && tracker.queue.unorderedCount > 0) {
-                neededHandles.set(~tracker.queue.tag & FILTER_MASK);
+                neededTags.set(tracker.queue.tag);
+                legCount += tracker.queue.unorderedCount;
             }
         }
-        if (!neededHandles.isEmpty()) {
-            graph.orderLegs(handle -> neededHandles.get(handle & FILTER_MASK));
-            neededHandles.clear();
+        if (legCount > 0) {
+            graph.orderLegs(neededTags::get, legCount);
+            neededTags.clear();
         }
     }
 

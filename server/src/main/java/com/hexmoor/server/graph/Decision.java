@@ -3,7 +3,7 @@ package com.hexmoor.server.graph;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.OutcomeConflictException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +154,7 @@ public final class Decision extends ReadSet {
                 ? excludesOutcome(failure, namedRank >= 0 && !lacksRead(namedRank), knownOutcome)
                 : outcome != knownOutcome;
         if (contradicted) {
-            throw new CorruptDataException("position=%d has outcome=%d elsewhere, but failure=%d here"
-                    .formatted(position, knownOutcome, failure));
+            throw new OutcomeConflictException(position, knownOutcome, "elsewhere, but failure=" + failure + " here");
         }
         return knownOutcome;
     }

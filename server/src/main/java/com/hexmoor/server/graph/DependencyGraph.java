@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.OutcomeConflictException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -26,8 +27,14 @@ public final class DependencyGraph {
     private static final int UNTHROTTLED_ENTRY_COUNT = 16_384;
     private static final long VISIT_INTERVAL_NANOS_PER_ENTRY = 10_000;
 
-    /** Older operations than this many have their legs ordered by a search, so that no search visits them again. */
-    private static final int MAX_SEARCHED_OPERATIONS = 16_384;
+    /** Receives the outcomes of legs; see {@link #observeLoggedLegs}. */
+    @FunctionalInterface
+    public interface LegObserver {
+        /** Returns whether the observer needs no further legs. */
+        boolean onLegDecided(long account, long amount, boolean committed);
+    }
+
+    private record LegObservation(long lastPosition, LegObserver observer) {}
 
     /** Receives the graph's results. */
     public interface Listener {
@@ -50,9 +57,10 @@ public final class DependencyGraph {
     private final Listener listener;
 
     private final DecisionTable decisions = new DecisionTable();
-    private final OperationLog log = decisions.log;
+    final OperationLog log = decisions.log;
 
     private final Bounds rescanBounds = new Bounds();
+    private final List<LegObservation> legObservations = new ArrayList<>();
 
     /** The decisions whose known outcomes wait, within one drain, for their checks to settle. */
     private final IntArrayList postponedIds = new IntArrayList();
@@ -275,31 +283,60 @@ public final class DependencyGraph {
         return stalledCheckCount;
     }
 
-    /** Makes entries of at least the unordered legs whose handles satisfy isSelected. The graph must be drained. */
-    void orderLegs(IntPredicate isSelected) {
-        int firstRecentIndex = log.getLimitIndex() - MAX_SEARCHED_OPERATIONS;
-        int firstIndex = Math.max(log.firstUnorderedIndex, log.findOldest());
-        for (int index = log.findNewer(firstIndex - 1); index != NONE; index = log.findNewer(index)) {
-            for (int check = log.getFirstCheck(index); check < log.getCheckLimit(index); check++) {
+    /**
+     * Tells observer when each leg commits or is certain to be rejected that is unordered now, even if it gets an entry later.
+     * It may also be told of legs that have entries now.
+     */
+    public void observeLoggedLegs(LegObserver observer) {
+        legObservations.add(new LegObservation(log.getLastPosition(), observer));
+    }
+
+    /** Makes entries of the legCount unordered legs whose tags satisfy isSelected. The graph must be drained. */
+    void orderLegs(IntPredicate isSelected, long legCount) {
+        long remainingCount = legCount;
+        // The newest come first, so that a stalled backlog is searched only for an account that has legs in it.
+        for (int index = log.getLimitIndex() - 1; remainingCount > 0; index--) {
+            int checkLimit = log.getPosition(index) == 0 ? 0 : log.getCheckLimit(index);
+            for (int check = log.getFirstCheck(index); check < checkLimit; check++) {
                 int handle = log.getHandle(check);
-                if (handle < 0 && (index < firstRecentIndex || isSelected.test(handle))) {
+                if (handle < 0 && isSelected.test(~handle)) {
                     int entryHandle = requireNonNull(pool.sums)
                             .orderLeg(~handle, log.getPosition(index), log.getRank(check), log.getAmount(check));
                     log.setHandle(check, entryHandle);
+                    remainingCount--;
                 }
             }
         }
-        log.firstUnorderedIndex = Math.max(firstIndex, firstRecentIndex);
     }
 
     /** Returns whether any of them is an entry. */
     private boolean decideLoggedChecks(int index, boolean committed) {
+        if (!legObservations.isEmpty()) {
+            legObservations.removeIf(observation -> log.getPosition(index) <= observation.lastPosition
+                    && reportLegs(index, committed, observation.observer));
+        }
         boolean hasEntries = false;
         for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
             hasEntries |= log.getHandle(check) > 0;
             decideCheck(log.getHandle(check), log.getAmount(check), committed);
         }
         return hasEntries;
+    }
+
+    /** Returns whether observer needs no further legs. */
+    private boolean reportLegs(int index, boolean committed, LegObserver observer) {
+        for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
+            int handle = log.getHandle(check);
+            if (handle != NONE) {
+                long account = handle < 0
+                        ? requireNonNull(pool.sums).getAccount(~handle)
+                        : pool.getEntry(handle).queue.account;
+                if (observer.onLegDecided(account, log.getAmount(check), committed)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void markReady(Decision decision) {
@@ -317,8 +354,8 @@ public final class DependencyGraph {
         int failedRank = Rank.findFailedRank(outcome);
         for (int check = log.getFirstCheck(index), limit = log.getCheckLimit(index); check < limit; check++) {
             if (log.getRank(check) == failedRank) {
-                throw new CorruptDataException("position=%d has outcome=%d elsewhere, but rank=%d passed here"
-                        .formatted(log.getPosition(index), outcome, failedRank));
+                throw new OutcomeConflictException(
+                        log.getPosition(index), outcome, "elsewhere, but rank=" + failedRank + " passed here");
             }
         }
     }

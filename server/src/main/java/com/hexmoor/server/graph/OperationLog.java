@@ -29,9 +29,6 @@ final class OperationLog {
     private static final int MIN_CAPACITY = 16;
     private static final int MIN_SPARSE_COUNT = 256;
 
-    /** No operation before this index has an unordered leg. */
-    int firstUnorderedIndex = 1;
-
     private long[] operations = new long[MIN_CAPACITY * STRIDE];
     private int[] buckets = new int[2 * MIN_CAPACITY];
 
@@ -48,6 +45,12 @@ final class OperationLog {
     private int operationCount;
     private int firstUnhashedIndex = 1;
     private int lastFoundIndex = NONE;
+    private long lastPosition;
+
+    /** Returns the position of the operation that was appended last, which may have been removed. */
+    long getLastPosition() {
+        return lastPosition;
+    }
 
     int getOperationCount() {
         return operationCount;
@@ -146,6 +149,7 @@ final class OperationLog {
         operations[offset + STATE] = state;
         operations[offset + LINKS] = (long) checkCount << 32;
         operationCount++;
+        lastPosition = position;
         return index;
     }
 
@@ -273,7 +277,6 @@ final class OperationLog {
 
     private void compactOperations() {
         int target = 1;
-        int orderedCount = 0;
         int targetCheck = 0;
         for (int index = findOldest(); index != NONE; index = findNewer(index)) {
             int firstCheck = getFirstCheck(index);
@@ -286,12 +289,10 @@ final class OperationLog {
             }
             operations[target++ * STRIDE + LINKS] = (long) targetCheck << 32;
             targetCheck += count;
-            orderedCount += index < firstUnorderedIndex ? 1 : 0;
         }
         checkCount = targetCheck;
         firstIndex = 1;
         limitIndex = target;
-        firstUnorderedIndex = 1 + orderedCount;
         fitCapacity();
         firstUnhashedIndex = 1;
         lastFoundIndex = NONE;

@@ -4,7 +4,7 @@ import static com.hexmoor.server.graph.IdAllocator.NONE;
 
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -182,13 +182,31 @@ public final class PendingSums extends Padded {
         }
     }
 
-    /** Visits the accounts that have a tag. */
-    public void visitAccounts(LongConsumer visitor) {
-        for (int offset = 0; offset < records.length; offset += STRIDE) {
-            if (records[offset + STATE] != 0) {
-                visitor.accept(~records[offset + ACCOUNT]);
-            }
-        }
+    /** Returns the sorted numbers of the accounts that have a queue, or else of those that have only unordered legs. */
+    public long[] listAccounts(boolean hasQueue) {
+        long[] numbers = streamTags(hasQueue).mapToLong(this::getAccount).toArray();
+        Arrays.sort(numbers);
+        return numbers;
+    }
+
+    /** Returns the number of unordered legs on the accounts without a queue. */
+    public long countLegsWithoutQueue() {
+        return streamTags(false).mapToLong(tag -> records[tag * STRIDE + STATE]).sum();
+    }
+
+    /** Returns the tags in use whose accounts have a queue, or else the others. */
+    IntStream streamTags(boolean hasQueue) {
+        return IntStream.range(0, getTagLimit())
+                .filter(tag -> records[tag * STRIDE + STATE] != 0 && (getQueueId(tag) != NONE) == hasQueue);
+    }
+
+    int getTagLimit() {
+        return records.length / STRIDE;
+    }
+
+    /** Returns the balance of an account that has no queue, without its unordered legs. */
+    long getDecidedBalance(int tag) {
+        return store.getBalance(getAccount(tag)) - getUnorderedSum(tag);
     }
 
     /** Turns an unordered leg into the first entry of its account's queue, and returns the entry's handle. */
@@ -263,7 +281,7 @@ public final class PendingSums extends Padded {
         tags.releaseId(tag);
     }
 
-    private long getAccount(int tag) {
+    long getAccount(int tag) {
         return ~records[tag * STRIDE + ACCOUNT];
     }
 

@@ -1,9 +1,9 @@
 package com.hexmoor.server.graph;
 
 import com.hexmoor.server.runtime.Padded;
+import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +20,9 @@ public final class QueuePool extends Padded {
 
     private static final int QUEUE_BYTES = 448;
     private static final int ENTRY_BYTES = 168;
+
+    /** The most that one waiting balance read adds to the heap. */
+    public static final int WAITING_READ_BYTES = QUEUE_BYTES + ENTRY_BYTES;
 
     final boolean exactOnly;
     final Owner owner;
@@ -88,11 +91,13 @@ public final class QueuePool extends Padded {
         queueIds.releaseId(queue.id);
     }
 
-    void visitQueues(Consumer<AccountQueue> visitor) {
-        for (AccountQueue queue : queues) {
-            if (!queue.isEmpty()) {
-                visitor.accept(queue);
-            }
+    /** Removes the balance read with handle if it still waits for observer, and reports it with STATE_RETRY. */
+    public void cancelRead(int handle, BalanceObserver observer) {
+        Entry entry = handle < entries.length ? entries[handle] : null;
+        if (entry != null && entry.isBalanceRead && observer.equals(entry.getDetail().observer)) {
+            observer.onBalance(entry.getDetail().itemId, entry.queue.account, 0, 0, ResultStream.STATE_RETRY);
+            markDirty(entry.queue);
+            entry.queue.removeRead(entry);
         }
     }
 

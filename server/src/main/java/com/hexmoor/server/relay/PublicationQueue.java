@@ -1,7 +1,10 @@
 package com.hexmoor.server.relay;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.wire.Publication;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.function.Consumer;
 
 /** Holds one sender's publications, in order, until the relay has sliced their positions. */
@@ -12,6 +15,8 @@ final class PublicationQueue {
 
     private final ArrayDeque<Held> entries = new ArrayDeque<>(2);
     private long byteCount;
+    /** The number of entries added since the last {@link #applyThrough}, which still refer to their whole messages. */
+    private int uncopiedCount;
 
     boolean isEmpty() {
         return entries.isEmpty();
@@ -24,12 +29,23 @@ final class PublicationQueue {
     void add(Publication publication, long nowNanos) {
         entries.add(new Held(publication, publication.results().getRemaining() + ENTRY_OVERHEAD_BYTES, nowNanos));
         byteCount += entries.getLast().byteCount;
+        uncopiedCount++;
     }
 
+    /** Also copies the publications that remain, so that they retain no more than their byte counts. */
     void applyThrough(long position, Consumer<Publication> consumer) {
         while (!entries.isEmpty() && entries.element().publication.position() <= position) {
             consumer.accept(removeOldest());
         }
+        for (Iterator<Held> newest = entries.descendingIterator();
+                uncopiedCount > 0 && newest.hasNext();
+                uncopiedCount--) {
+            ByteReader results = newest.next().publication.results();
+            byte[] copy = Arrays.copyOfRange(
+                    results.getArray(), results.getOffset(), results.getOffset() + results.getRemaining());
+            results.wrap(copy, 0, copy.length);
+        }
+        uncopiedCount = 0;
     }
 
     /** Drops the oldest publications until at most maxBytes remain. */

@@ -20,16 +20,16 @@ import java.util.List;
 import java.util.Map;
 
 /** An engine of ledger 0 on simulated storage, whose operations have consecutive positions from 1. */
-final class EngineHarness {
+public final class EngineHarness {
     private static final long PRINCIPAL = 1;
 
-    final LedgerEngine engine;
+    public final LedgerEngine engine;
     final Accounts accounts;
 
-    private final History history;
+    public final History history;
     private final IdIndex idIndex;
 
-    EngineHarness(Map<String, String> settings) {
+    public EngineHarness(Map<String, String> settings) {
         this(new ComponentHarness(1, settings).getRuntime());
     }
 
@@ -44,7 +44,7 @@ final class EngineHarness {
         engine = new LedgerEngine(runtime, 0, accounts, history, idIndex);
     }
 
-    static Operation createOpening(long account, long openingBalance) {
+    public static Operation createOpening(long account, long openingBalance) {
         var operation = new Operation();
         operation.type = Operation.OPEN_ACCOUNT;
         operation.account = account;
@@ -63,7 +63,7 @@ final class EngineHarness {
     }
 
     /** Executes a slice that is followed by the outcome COMMITTED for each of committedPositions. */
-    void executeSlice(List<Operation> operations, long... committedPositions) {
+    public void executeSlice(List<Operation> operations, long... committedPositions) {
         long startPosition = engine.getCursor().position();
         engine.executeSlices(List.of(createSlice(startPosition, operations, committedPositions, () -> {})), true);
     }

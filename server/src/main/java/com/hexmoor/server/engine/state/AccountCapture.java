@@ -1,36 +1,51 @@
 package com.hexmoor.server.engine.state;
 
+import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
-import org.agrona.collections.LongHashSet;
+import java.util.Arrays;
 
 /** One snapshot of all accounts for a query. An account with undecided operations is visited when they are decided. */
-public final class AccountCapture {
+public final class AccountCapture extends UndecidedAccounts {
     private static final int STEP_SLOTS = 65_536;
 
+    private final AccountVisitor visitor;
     private final Runnable onCaptured;
     private final AccountTable.Snapshot scan;
+    // The accounts that have unordered legs but no queue, sorted by number.
+    private final long[] numbers;
+    private final long[] balances;
+    private final long[] overdraftLimits;
+    private final byte[] states;
+
     private boolean scanned;
-    private int waitingCount;
+    private boolean isDecided;
 
-    public AccountCapture(Accounts accounts, AccountVisitor visitor, Runnable onCaptured) {
+    AccountCapture(Accounts accounts, DependencyGraph graph, AccountVisitor visitor, Runnable onCaptured) {
+        super(accounts, graph);
+        this.visitor = visitor;
         this.onCaptured = onCaptured;
-        var queuedAccounts = new LongHashSet();
-        accounts.listQueuedAccounts().forEachOrderedLong(queuedAccounts::add);
-        waitingCount = queuedAccounts.size();
-        queuedAccounts.forEachLong(account -> accounts.observe(
-                account,
-                (itemId, number, balance, overdraftLimit, state) -> {
-                    waitingCount--;
-                    visitor.visitAccount(number, balance, overdraftLimit, state);
-                },
-                0));
+        numbers = accounts.sums.listAccounts(false);
+        balances = new long[numbers.length];
+        overdraftLimits = new long[numbers.length];
+        states = new byte[numbers.length];
+        startObserving(accounts, graph);
+        scan = accounts.table.startSnapshot(false, false, this::onScannedAccount);
+    }
 
-        scan = accounts.table.startSnapshot(false, false, (number, balance, overdraftLimit, state) -> {
-            if (!queuedAccounts.contains(number)) {
-                visitor.visitAccount(number, balance, overdraftLimit, state);
-            }
-        });
+    @Override
+    void onQueuedAccount(long account, long balance, long overdraftLimit, int state) {
+        visitor.visitAccount(account, balance, overdraftLimit, state);
+    }
+
+    @Override
+    void onRejectedLeg(long account, long amount) {
+        balances[Arrays.binarySearch(numbers, account)] -= amount;
+    }
+
+    @Override
+    void onDecided() {
+        isDecided = true;
     }
 
     boolean isScanning() {
@@ -42,10 +57,24 @@ public final class AccountCapture {
         if (!scanned && scan.advance(STEP_SLOTS)) {
             scanned = true;
         }
-        if (scanned && waitingCount == 0) {
+        if (scanned && isDecided) {
+            for (int index = 0; index < numbers.length; index++) {
+                visitor.visitAccount(numbers[index], balances[index], overdraftLimits[index], states[index]);
+            }
             onCaptured.run();
             return true;
         }
         return false;
+    }
+
+    private void onScannedAccount(long number, long balance, long overdraftLimit, int state) {
+        int index = Arrays.binarySearch(numbers, number);
+        if (index >= 0) {
+            balances[index] += balance;
+            overdraftLimits[index] = overdraftLimit;
+            states[index] = (byte) state;
+        } else if (!isQueued(number)) {
+            visitor.visitAccount(number, balance, overdraftLimit, state);
+        }
     }
 }

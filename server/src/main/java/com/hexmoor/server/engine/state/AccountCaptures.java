@@ -1,5 +1,6 @@
 package com.hexmoor.server.engine.state;
 
+import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
 import java.util.ArrayDeque;
@@ -12,20 +13,22 @@ public final class AccountCaptures {
     private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
     private final Accounts accounts;
+    private final DependencyGraph graph;
     private final List<AccountCapture> captures = new ArrayList<>();
     private final ArrayDeque<Runnable> completedHashCallbacks = new ArrayDeque<>();
     private long nextStepNanos;
 
-    public AccountCaptures(Accounts accounts) {
+    public AccountCaptures(Accounts accounts, DependencyGraph graph) {
+        this.graph = graph;
         this.accounts = accounts;
     }
 
     public void captureAccounts(AccountVisitor visitor, Runnable onCaptured) {
-        captures.add(new AccountCapture(accounts, visitor, onCaptured));
+        captures.add(new AccountCapture(accounts, graph, visitor, onCaptured));
     }
 
     public void captureHash(LongConsumer onCaptured) {
-        AccountHash.capture(accounts, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
+        AccountHash.capture(accounts, graph, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
     }
 
     /** Returns a deadline. */

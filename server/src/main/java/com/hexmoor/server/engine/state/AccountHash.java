@@ -1,46 +1,44 @@
 package com.hexmoor.server.engine.state;
 
-import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.storage.AccountTable;
 import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayList;
 
 /**
  * The exact hash of a ledger's accounts at one position, although operations before it may be undecided. It is the
- * table's hash, with each queued account's term replaced once its queue has been decided up to that position.
+ * table's hash, corrected as those are decided.
  */
-public final class AccountHash implements BalanceObserver {
+public final class AccountHash extends UndecidedAccounts {
     private final LongConsumer onCaptured;
     private long sum;
-    private int waitingCount;
 
-    private AccountHash(long tableHash, int waitingCount, LongConsumer onCaptured) {
-        sum = tableHash;
-        this.waitingCount = waitingCount;
+    private AccountHash(Accounts accounts, DependencyGraph graph, LongConsumer onCaptured) {
+        super(accounts, graph);
         this.onCaptured = onCaptured;
+        sum = accounts.getHash();
+        for (long account : queuedAccounts) {
+            sum -= accounts.table.getHash(accounts.table.find(account));
+        }
     }
 
-    /** Passes the hash after the last executed operation to onCaptured, now or in a later drain of the graph. */
-    public static void capture(Accounts accounts, LongConsumer onCaptured) {
-        LongArrayList queuedAccounts = accounts.listQueuedAccounts();
-        var hash = new AccountHash(accounts.getHash(), queuedAccounts.size(), onCaptured);
-        hash.completeIfDecided();
-        queuedAccounts.forEachOrderedLong(account -> {
-            hash.sum -= accounts.table.getHash(accounts.table.find(account));
-            accounts.observe(account, hash, 0);
-        });
+    /** Passes the hash after the last executed operation to onCaptured, now or when the graph decides an operation. */
+    public static void capture(Accounts accounts, DependencyGraph graph, LongConsumer onCaptured) {
+        new AccountHash(accounts, graph, onCaptured).startObserving(accounts, graph);
     }
 
     @Override
-    public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
+    void onQueuedAccount(long account, long balance, long overdraftLimit, int state) {
         sum += AccountTable.hashValues(account, balance, overdraftLimit, state);
-        waitingCount--;
-        completeIfDecided();
     }
 
-    private void completeIfDecided() {
-        if (waitingCount == 0) {
-            onCaptured.accept(sum);
-        }
+    /** An account's term is linear in its balance. */
+    @Override
+    void onRejectedLeg(long account, long amount) {
+        sum -= AccountTable.hashValues(account, amount, 0, 0) - AccountTable.hashValues(account, 0, 0, 0);
+    }
+
+    @Override
+    void onDecided() {
+        onCaptured.accept(sum);
     }
 }

@@ -19,7 +19,6 @@ import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.Locale;
-import org.agrona.collections.LongArrayList;
 
 /**
  * A ledger's accounts. It evaluates checks on them, and applies the effects.
@@ -67,13 +66,6 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     /** Returns the hash of the table, which is the hash of the accounts when no operation is undecided. */
     public long getHash() {
         return table.getHash();
-    }
-
-    /** Returns the accounts that have undecided amounts or a queue. */
-    LongArrayList listQueuedAccounts() {
-        var numbers = new LongArrayList();
-        sums.visitAccounts(numbers::addLong);
-        return numbers;
     }
 
     /** Sizes the empty table for accountCount accounts. */
@@ -206,8 +198,8 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         return new AccountTerms(table.getOverdraftLimit(slot), table.getState(slot));
     }
 
-    /** Reports the account as of the last executed operation, now or once the operations on it are decided. */
-    public void observe(long account, BalanceObserver observer, long itemId) {
+    /** Reports the account as of the last executed operation, now or once the operations on it are decided. Returns the handle of a read that waits, or else 0. */
+    public int observe(long account, BalanceObserver observer, long itemId) {
         long slot = table.find(account);
         if (slot < 0) {
             observer.onBalance(itemId, account, 0, 0, ResultStream.STATE_NOT_FOUND);
@@ -215,9 +207,10 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
             observer.onBalance(
                     itemId, account, table.getBalance(slot), table.getOverdraftLimit(slot), table.getState(slot));
         } else {
-            getOrCreateQueue(account, slot)
+            return getOrCreateQueue(account, slot)
                     .observe(observer, itemId, table.getOverdraftLimit(slot), table.getState(slot));
         }
+        return 0;
     }
 
     public int countWaitingReads(long account) {

@@ -3,13 +3,17 @@ package com.hexmoor.server.replica.input;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.query.UndoLog;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -19,6 +23,9 @@ import org.agrona.collections.LongHashSet;
  * <p>The relay that feeds this replica puts its reads in the feed, so the replica is exactly at their position and
  * needs no old versions. Another relay's reads may find it ahead; they are then corrected from the history in the
  * background, or refused with STATE_RETRY if that would take much work.
+ *
+ * <p>A read that waits for undecided operations keeps nothing of its message. At the limit on such reads the oldest are
+ * refused, since those are the ones that wait for a stalled ledger.
  */
 public final class BalanceReader {
     private static final int MAX_WAITING_READS_PER_ACCOUNT = 4096;
@@ -42,59 +49,88 @@ public final class BalanceReader {
     private final LedgerEngine engine;
     private final History history;
     private final BackgroundQueue correctionQueue;
-    private final List<Request> earlyRequests = new ArrayList<>();
-    private final List<LateRead> lateReads = new ArrayList<>();
+    private final HeapBudget.Share memory;
+    private final ArrayDeque<Request> earlyRequests = new ArrayDeque<>();
+    /** The requests that have waiting reads, oldest first. */
+    private final LinkedHashSet<Reads> waitingRequests = new LinkedHashSet<>();
 
+    private final List<LateRead> lateReads = new ArrayList<>();
     /** By account: when a read first found another one waiting, since the last answer. */
     private final Long2LongHashMap stallStartNanos = new Long2LongHashMap(Long.MIN_VALUE);
 
+    private long earlyBytes;
     private int waitingCount;
+    /** The handles of waitingRequests. A request keeps all of them until its last read is answered. */
+    private int handleCount;
+
     private int correctionCount;
 
-    public BalanceReader(int ledger, LedgerEngine engine, History history, BackgroundQueue correctionQueue) {
+    public BalanceReader(
+            int ledger,
+            LedgerEngine engine,
+            History history,
+            BackgroundQueue correctionQueue,
+            HeapBudget.Share memory) {
+        this.memory = memory;
         this.correctionQueue = correctionQueue;
         this.ledger = ledger;
         this.engine = engine;
         this.history = history;
     }
 
+    /** Returns the most that the waiting reads add to the engine's estimate of its heap. */
+    long estimateWaitingBytes() {
+        return (long) waitingCount * QueuePool.WAITING_READ_BYTES;
+    }
+
     void read(Request request) {
         if (request.position > engine.getCursor().position()) {
-            if (earlyRequests.size() == MAX_EARLY_REQUESTS) {
-                earlyRequests.removeFirst();
-            }
-            earlyRequests.add(request);
+            addEarlyRequest(request);
             return;
         }
-        BalanceObserver observer = engine.getLastOperationPosition() > request.position
+        Reads reads = engine.getLastOperationPosition() > request.position
                 ? new LateRead(request, engine.getLastOperationPosition())
-                : (itemId, account, balance, overdraftLimit, state) -> {
-                    onAnswered(account);
-                    request.out.addBalance(itemId, request.position, state, balance, overdraftLimit);
-                };
+                : new Reads(request);
+        long maxWaitingCount = memory.getMaxWaitingReadCount();
         while (request.items.hasRemaining()) {
             long itemId = request.items.readVarint();
             long account = request.items.readVarint();
-
-            if (!admitRead(account, request.receivedNanos)) {
-                request.out.addBalance(itemId, request.position, ResultStream.STATE_RETRY, 0, 0);
+            if (admitRead(account, request.receivedNanos)) {
+                reads.startRead(itemId, account);
             } else {
-                waitingCount++;
-                engine.observeAccount(account, observer, itemId);
+                reads.refuseRead(itemId);
+            }
+            while (handleCount > maxWaitingCount) {
+                waitingRequests.getFirst().cancelReads();
             }
         }
+        memory.setWaitingReadCount(waitingCount);
     }
 
     /** Continues the reads that waited for input or for the history. */
     void doWork() {
-        if (!earlyRequests.isEmpty()) {
-            List<Request> requests = List.copyOf(earlyRequests);
-            earlyRequests.clear();
-            requests.forEach(this::read);
+        for (int remaining = earlyRequests.size(); remaining > 0; remaining--) {
+            Request request = earlyRequests.remove();
+            if (request.position > engine.getCursor().position()) {
+                earlyRequests.add(request);
+            } else {
+                earlyBytes -= request.items.getRemaining();
+                read(request);
+            }
         }
-
         lateReads.forEach(LateRead::startCorrection);
         lateReads.clear();
+        memory.setWaitingReadCount(waitingCount);
+    }
+
+    /** Drops the oldest requests that do not fit beside request; their gateways repeat them. */
+    private void addEarlyRequest(Request request) {
+        earlyBytes += request.items.getRemaining();
+        long maxBytes = memory.getMaxInboxBytes() / 2;
+        while (!earlyRequests.isEmpty() && (earlyBytes > maxBytes || earlyRequests.size() == MAX_EARLY_REQUESTS)) {
+            earlyBytes -= earlyRequests.remove().items.getRemaining();
+        }
+        earlyRequests.add(request);
     }
 
     /** Returns whether a read of account may wait behind the present ones. */
@@ -106,29 +142,76 @@ public final class BalanceReader {
                         && nowNanos - stallStartNanos.computeIfAbsent(account, (long _) -> nowNanos) < MAX_STALL_NANOS);
     }
 
-    private void onAnswered(long account) {
-        waitingCount--;
-        stallStartNanos.remove(account);
-    }
+    /** The reads of one request. */
+    private class Reads implements BalanceObserver {
+        final long position;
+        final ResultStream out;
+        /** Of the reads that had to wait, including those that have been answered since. */
+        private final IntArrayList handles = new IntArrayList();
 
-    /** Reads taken at capturedPosition for a request at a lower position. */
-    private final class LateRead implements BalanceObserver {
-        private final Request request;
-        private final long capturedPosition;
-        private List<Balance> uncorrected = new ArrayList<>();
+        private int unansweredCount;
 
-        LateRead(Request request, long capturedPosition) {
-            this.request = request;
-            this.capturedPosition = capturedPosition;
+        Reads(Request request) {
+            position = request.position;
+            out = request.out;
         }
 
         @Override
         public void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
-            onAnswered(account);
+            waitingCount--;
+            stallStartNanos.remove(account);
+            if (--unansweredCount == 0 && !handles.isEmpty()) {
+                handleCount -= handles.size();
+                handles.clear();
+                waitingRequests.remove(this);
+            }
+            if (state == ResultStream.STATE_RETRY) {
+                refuseRead(itemId);
+            } else {
+                answerRead(new Balance(itemId, account, balance, overdraftLimit, state));
+            }
+        }
+
+        void startRead(long itemId, long account) {
+            unansweredCount++;
+            waitingCount++;
+            int handle = engine.observeAccount(account, this, itemId);
+            if (handle != 0) {
+                handleCount++;
+                handles.addInt(handle);
+                waitingRequests.add(this);
+            }
+        }
+
+        void cancelReads() {
+            engine.cancelObservations(handles.toIntArray(), this);
+        }
+
+        void answerRead(Balance read) {
+            out.addBalance(read.itemId, position, read.state, read.balance, read.overdraftLimit);
+        }
+
+        void refuseRead(long itemId) {
+            out.addBalance(itemId, position, ResultStream.STATE_RETRY, 0, 0);
+        }
+    }
+
+    /** Reads taken at capturedPosition for a request at a lower position. */
+    private final class LateRead extends Reads {
+        private final long capturedPosition;
+        private List<Balance> uncorrected = new ArrayList<>();
+
+        LateRead(Request request, long capturedPosition) {
+            super(request);
+            this.capturedPosition = capturedPosition;
+        }
+
+        @Override
+        void answerRead(Balance read) {
             if (uncorrected.isEmpty()) {
                 lateReads.add(this);
             }
-            uncorrected.add(new Balance(itemId, account, balance, overdraftLimit, state));
+            uncorrected.add(read);
         }
 
         void startCorrection() {
@@ -144,12 +227,7 @@ public final class BalanceReader {
             history.scan(
                     correctionQueue,
                     scanner -> Optional.ofNullable(UndoLog.readForAccounts(
-                            scanner,
-                            ledger,
-                            request.position,
-                            capturedPosition,
-                            accounts::contains,
-                            MAX_CORRECTION_RECORDS)),
+                            scanner, ledger, position, capturedPosition, accounts::contains, MAX_CORRECTION_RECORDS)),
                     undoLog -> {
                         correctionCount--;
                         undoLog.ifPresentOrElse(log -> answerReads(balances, log), () -> refuseReads(balances));
@@ -163,19 +241,17 @@ public final class BalanceReader {
         private void answerReads(List<Balance> balances, UndoLog undoLog) {
             for (Balance read : balances) {
                 if (undoLog.isOpenedLater(read.account)) {
-                    request.out.addBalance(read.itemId, request.position, ResultStream.STATE_NOT_FOUND, 0, 0);
+                    out.addBalance(read.itemId, position, ResultStream.STATE_NOT_FOUND, 0, 0);
                 } else {
-                    undoLog.createVisitor((_, balance, overdraftLimit, state) -> request.out.addBalance(
-                                    read.itemId, request.position, state, balance, overdraftLimit))
+                    undoLog.createVisitor((_, balance, overdraftLimit, state) ->
+                                    out.addBalance(read.itemId, position, state, balance, overdraftLimit))
                             .visitAccount(read.account, read.balance, read.overdraftLimit, read.state);
                 }
             }
         }
 
         private void refuseReads(List<Balance> balances) {
-            for (Balance read : balances) {
-                request.out.addBalance(read.itemId, request.position, ResultStream.STATE_RETRY, 0, 0);
-            }
+            balances.forEach(read -> refuseRead(read.itemId));
         }
     }
 }

@@ -1,6 +1,8 @@
 package com.hexmoor.server.replica.input;
 
+import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -89,6 +91,7 @@ public final class HeapBudget {
         /** Workers that execute other replicas read it. */
         private volatile long graphBytes;
 
+        private volatile int waitingReadCount;
         private long stalledBytes;
         private long accountCount;
 
@@ -141,6 +144,17 @@ public final class HeapBudget {
             stalledBytes = (long) stalledCheckCount * STALLED_CHECK_BYTES;
             return 2 * stalledBytes > maxGraphBytes * fraction
                     && 2 * sumShares(share -> share.stalledBytes) > maxGraphBytes;
+        }
+
+        /** Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. */
+        long getMaxWaitingReadCount() {
+            long nodeCount = Math.max(FrameLimits.MAX_ITEMS, maxGraphBytes / 4 / QueuePool.WAITING_READ_BYTES);
+            long otherCount = sumShares(share -> share.waitingReadCount) - waitingReadCount;
+            return Math.max((long) (nodeCount * fraction), nodeCount - otherCount);
+        }
+
+        void setWaitingReadCount(int newWaitingReadCount) {
+            waitingReadCount = newWaitingReadCount;
         }
 
         void setAccountCount(long newAccountCount) {

@@ -88,7 +88,7 @@ public final class InputRunner {
         inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
         inbox.setCursor(engine.getCursor());
         prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
-        balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"));
+        balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"), memory);
     }
 
     /** Returns whether the replica is still replaying or migrating its own history, and so takes no other input. */
@@ -112,7 +112,7 @@ public final class InputRunner {
         }
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
         balances.doWork();
-        memory.setGraphBytes(engine.estimateUndecidedBytes());
+        memory.setGraphBytes(estimateOperationBytes());
         turnBytes = 0;
         return deadline;
     }
@@ -147,7 +147,7 @@ public final class InputRunner {
             while (turnBytes < TURN_BYTES && canExecuteOnWorker(inbox.peek()) && !isBlocked()) {
                 turnBytes += executeItem(nowNanos, false);
             }
-            memory.setGraphBytes(engine.estimateUndecidedBytes());
+            memory.setGraphBytes(estimateOperationBytes());
         } catch (CorruptDataException failure) {
             workerFailure = failure;
         }
@@ -187,8 +187,13 @@ public final class InputRunner {
         return Long.MAX_VALUE;
     }
 
+    /** Waiting balance reads have their own limit, and must not stop the input. */
+    private long estimateOperationBytes() {
+        return engine.estimateUndecidedBytes() - balances.estimateWaitingBytes();
+    }
+
     private boolean isAboveCap() {
-        return memory.checkGraphFull(engine.estimateUndecidedBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
+        return memory.checkGraphFull(estimateOperationBytes()) || engine.getUndecidedCount() > maxUndecidedCount;
     }
 
     /** Returns whether there is input to execute now. */

@@ -1,0 +1,120 @@
+package com.hexmoor.server.replica.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.engine.EngineHarness;
+import com.hexmoor.server.graph.QueuePool;
+import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.wire.ResultStream;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Accounts 1 to PAYEE_COUNT each have a credit that waits for another ledger. An item's id is its account. */
+class BalanceReaderTest {
+    private static final int PAYEE_COUNT = 30_000;
+    private static final long POSITION = 2 * PAYEE_COUNT + 1;
+    private static final int INBOX_BYTES = 100_000;
+
+    private final EngineHarness harness = new EngineHarness(Map.of());
+    private final ResultStream out = new ResultStream();
+    private final BalanceReader reader;
+
+    BalanceReaderTest() {
+        harness.executeSlice(LongStream.rangeClosed(0, PAYEE_COUNT)
+                .mapToObj(account -> EngineHarness.createOpening(account, PAYEE_COUNT))
+                .toList());
+        harness.executeSlice(LongStream.rangeClosed(1, PAYEE_COUNT)
+                .mapToObj(payee -> new Operation()
+                        .resetTransfer(0, payee)
+                        .addLeg(0, 0, -1)
+                        .addLeg(0, payee, 1)
+                        .addLeg(1, 1, -1)
+                        .addLeg(1, 2, 1))
+                .toList());
+        var component = new ComponentHarness(1, Map.of("max_inbox_bytes", Integer.toString(INBOX_BYTES)));
+        component.getMachine().setMemoryBytes(256 << 20);
+        reader = new BalanceReader(
+                0,
+                harness.engine,
+                harness.history,
+                component.getRuntime().createBackgroundQueue("undo"),
+                new HeapBudget(component.getRuntime()).getShare(0));
+    }
+
+    @Test
+    void waitingReadDoesNotRetainItsRequest() {
+        WeakReference<byte[]> items = readAccounts(POSITION, PAYEE_COUNT, 1000);
+        System.gc();
+
+        assertThat(items.get()).isNull();
+        commitTransfers();
+        assertThat(listAnsweredItems()).hasSize(1000);
+    }
+
+    @Test
+    void oldestWaitingReadsGiveWayToNewOnes() {
+        long initialBytes = harness.engine.estimateUndecidedBytes();
+        for (long account = 1; account <= PAYEE_COUNT; account += 1000) {
+            readAccounts(POSITION, account, 1000);
+            harness.engine.doWork(0);
+        }
+
+        assertThat(harness.engine.estimateUndecidedBytes() - initialBytes)
+                .isEqualTo(10_000L * QueuePool.WAITING_READ_BYTES);
+        commitTransfers();
+        assertThat(listAnsweredItems().stream().sorted().toList())
+                .isEqualTo(LongStream.rangeClosed(PAYEE_COUNT - 9999, PAYEE_COUNT)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void earlyReadsTakeAtMostHalfOfTheInboxLimit() {
+        // An item has 8 bytes, so six requests fit.
+        long firstAccount = 10_000_000;
+        for (int request = 0; request < 100; request++) {
+            readAccounts(POSITION + 1, firstAccount + request * 1000L, 1000);
+        }
+        harness.executeSlice(List.of(EngineHarness.createOpening(PAYEE_COUNT + 1, 0)));
+        reader.doWork();
+
+        assertThat(listAnsweredItems()).hasSize(6000).startsWith(firstAccount + 94_000);
+    }
+
+    private WeakReference<byte[]> readAccounts(long position, long firstAccount, int accountCount) {
+        var items = new ByteWriter();
+        LongStream.range(firstAccount, firstAccount + accountCount)
+                .forEach(account -> items.writeVarint(account).writeVarint(account));
+        byte[] bytes = items.toByteArray();
+        reader.read(new BalanceReader.Request(position, new ByteReader(bytes), out, 0));
+        return new WeakReference<>(bytes);
+    }
+
+    private void commitTransfers() {
+        harness.executeSlice(
+                List.of(),
+                LongStream.rangeClosed(POSITION - PAYEE_COUNT + 1, POSITION).toArray());
+    }
+
+    private List<Long> listAnsweredItems() {
+        var itemIds = new ArrayList<Long>();
+        var encoded = new ByteWriter();
+        out.drainTo(encoded);
+        ResultStream.decode(new ByteReader(encoded.toByteArray()), new ResultStream.Handler() {
+            @Override
+            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+                if (state != ResultStream.STATE_RETRY) {
+                    itemIds.add(itemId);
+                }
+            }
+        });
+        return itemIds;
+    }
+}
