@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: "The node thread of {{ $labels.instance }} is over 85% busy."
           runbook: docs/operations.md#metrics
+      - alert: HexmoorSequencerClockWrong
+        expr: abs(hexmoor_raft_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the sequencers' median by over 100 ms."
+          runbook: docs/operations.md#metrics
       - alert: HexmoorCertificateExpiring
         expr: hexmoor_certificate_expiry_seconds - time() < 90 * 24 * 3600
         labels: {severity: warning}

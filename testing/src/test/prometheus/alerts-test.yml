@@ -255,3 +255,16 @@ tests:
             exp_annotations:
               summary: "Accounts take over 80% of their heap on a."
               runbook: docs/operations.md#warnings
+  - name: HexmoorSequencerClockWrong
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_raft_clock_offset_seconds{instance="a"}', values: 0.01x9 -0.2x20}
+    alert_rule_test:
+      - {alertname: HexmoorSequencerClockWrong, eval_time: 9m}
+      - alertname: HexmoorSequencerClockWrong
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "The clock of a differs from the sequencers' median by over 100 ms."
+              runbook: docs/operations.md#metrics

@@ -3,53 +3,81 @@ package com.hexmoor.server.raft;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The median of the sequencers' wall clocks, which one wrong clock cannot move. Every Raft message has its sender's
- * time, and the monotonic clock extrapolates it. The previous median stands in for a silent peer, so it decides between
- * two clocks that disagree. Each clock is held as its offset from the monotonic clock, in milliseconds.
+ * time, which is a lower bound of that clock, and the reply to a {@link ClockProbe} also gives an upper bound. The
+ * previous median stands in for a silent peer, so it decides between two clocks that disagree. Each clock is held as its
+ * offset from the monotonic clock, in milliseconds.
  */
 final class GroupClock {
     private static final long UNKNOWN_OFFSET = Long.MIN_VALUE / 2;
+    private static final long NO_UPPER_OFFSET = Long.MAX_VALUE / 2;
     private static final long SAMPLE_LIFETIME_MILLIS = 1000;
 
     /** Delayed samples lower the time by at most 1 ms in this many, which still outruns the drift of a clock. */
     private static final long SLEW_INTERVAL_MILLIS = 256;
 
-    /** The time steps back only after the median has been this much lower for longer than a delayed sample lives. */
-    private static final long MIN_STEP_MILLIS = 50;
+    /** A clock that leaves the median by this much at once has jumped, and not drifted. */
+    private static final long MIN_JUMP_MILLIS = 50;
 
-    private static final long STEP_DELAY_MILLIS = 2 * SAMPLE_LIFETIME_MILLIS;
+    /** An offset is the difference of two times that are each rounded to milliseconds. */
+    private static final long ROUNDING_ERROR_MILLIS = 2;
+
+    private static final class PeerClock {
+        long lowerOffset = UNKNOWN_OFFSET;
+        long sampleMillis;
+        long upperOffset = NO_UPPER_OFFSET;
+        long probeMillis;
+
+        boolean isSilent(long nowMillis) {
+            return lowerOffset == UNKNOWN_OFFSET || nowMillis - sampleMillis > SAMPLE_LIFETIME_MILLIS;
+        }
+
+        long getUpperOffset(long nowMillis) {
+            return nowMillis - probeMillis > SAMPLE_LIFETIME_MILLIS ? NO_UPPER_OFFSET : upperOffset;
+        }
+    }
 
     private final NodeRuntime runtime;
     private final List<Integer> peers;
-    private final long[] peerOffsets;
-    private final long[] sampleTimesMillis;
+    private final PeerClock[] peerClocks;
     private final long[] sortedOffsets;
     private long groupOffset = UNKNOWN_OFFSET;
     private long lastUpdateMillis;
-    private long stepDueMillis = Long.MAX_VALUE;
     private boolean hasSampledAllPeers;
+
+    /** Whether both peers were closer to each other than to this node, when neither was silent. */
+    private boolean isOwnClockOutlier;
+
+    /** When groupOffset was last compared with a peer that could correct the drift of the monotonic clock. */
+    private long lastCorrectionMillis;
 
     GroupClock(NodeRuntime runtime, List<Integer> peers) {
         this.runtime = runtime;
         this.peers = peers;
-        peerOffsets = new long[peers.size()];
-        sampleTimesMillis = new long[peers.size()];
+        peerClocks = peers.stream().map(_ -> new PeerClock()).toArray(PeerClock[]::new);
         sortedOffsets = new long[peers.size() + 1];
-        Arrays.fill(peerOffsets, UNKNOWN_OFFSET);
     }
 
     void addSample(int peer, long epochMillis) {
         int slot = peers.indexOf(peer);
         if (slot >= 0) {
             long nowMillis = getMonotonicMillis();
-            peerOffsets[slot] = epochMillis - nowMillis;
-            sampleTimesMillis[slot] = nowMillis;
+            peerClocks[slot].lowerOffset = epochMillis - nowMillis;
+            peerClocks[slot].sampleMillis = nowMillis;
             updateOffset(nowMillis);
-            hasSampledAllPeers =
-                    hasSampledAllPeers || Arrays.stream(peerOffsets).min().orElseThrow() != UNKNOWN_OFFSET;
+            hasSampledAllPeers = hasSampledAllPeers
+                    || Arrays.stream(peerClocks).allMatch(clock -> clock.lowerOffset != UNKNOWN_OFFSET);
         }
+    }
+
+    /** Notes that the clock of peer showed epochMillis no earlier than the monotonic time requestNanos. */
+    void addUpperBound(int peer, long epochMillis, long requestNanos) {
+        PeerClock clock = peerClocks[peers.indexOf(peer)];
+        clock.upperOffset = epochMillis - requestNanos / 1_000_000;
+        clock.probeMillis = getMonotonicMillis();
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -61,22 +89,50 @@ final class GroupClock {
 
     private void updateOffset(long nowMillis) {
         long ownOffset = runtime.getEpochMillis() - nowMillis;
-        for (int slot = 0; slot < peerOffsets.length; slot++) {
-            // A median can replace a sample only once it has been taken over every clock.
-            boolean isExpired = hasSampledAllPeers && nowMillis - sampleTimesMillis[slot] > SAMPLE_LIFETIME_MILLIS;
-            sortedOffsets[slot] = isExpired ? groupOffset : peerOffsets[slot];
-        }
-        sortedOffsets[peerOffsets.length] = ownOffset;
-        Arrays.sort(sortedOffsets);
+        correctDrift(nowMillis, ownOffset);
+        // A median can replace a sample only once it has been taken over every clock.
+        long lowerOffset = findMedian(
+                ownOffset, clock -> hasSampledAllPeers && clock.isSilent(nowMillis) ? groupOffset : clock.lowerOffset);
+        // A delayed sample looks like a slow clock, so only the upper bounds make the time step back.
+        long upperOffset = findMedian(ownOffset, clock -> clock.getUpperOffset(nowMillis));
         long slewMillis = nowMillis / SLEW_INTERVAL_MILLIS - lastUpdateMillis / SLEW_INTERVAL_MILLIS;
-        long medianOffset = sortedOffsets[peerOffsets.length / 2];
-        // A delayed sample looks like a slow clock, so the time steps back only as far as this node's clock does.
-        long stepOffset = Math.max(medianOffset, ownOffset);
-        stepDueMillis = stepOffset > groupOffset - MIN_STEP_MILLIS
-                ? Long.MAX_VALUE
-                : Math.min(stepDueMillis, nowMillis + STEP_DELAY_MILLIS);
-        groupOffset = nowMillis >= stepDueMillis ? stepOffset : Math.max(medianOffset, groupOffset - slewMillis);
+        groupOffset = Math.max(lowerOffset, Math.min(upperOffset, groupOffset - slewMillis));
         lastUpdateMillis = nowMillis;
+    }
+
+    /**
+     * The previous median drifts with this node's oscillator. If this node's clock was the outlier, it is therefore
+     * kept within the bounds of the only peer that is not silent, unless that peer has jumped.
+     */
+    private void correctDrift(long nowMillis, long ownOffset) {
+        PeerClock first = peerClocks[0];
+        PeerClock second = peerClocks[1];
+        PeerClock live = first.isSilent(nowMillis) ? second : first;
+        if (!first.isSilent(nowMillis) && !second.isSilent(nowMillis)) {
+            long ownDistanceMillis = Math.max(
+                    ownOffset - Math.max(first.upperOffset, second.upperOffset),
+                    Math.min(first.lowerOffset, second.lowerOffset) - ownOffset);
+            long peerDistanceMillis =
+                    Math.max(first.lowerOffset - second.upperOffset, second.lowerOffset - first.upperOffset);
+            isOwnClockOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
+            lastCorrectionMillis = nowMillis;
+        } else if (isOwnClockOutlier && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
+            long maxDriftMillis = (nowMillis - lastCorrectionMillis) / SLEW_INTERVAL_MILLIS;
+            long correctedOffset = Math.max(live.lowerOffset, Math.min(live.upperOffset, groupOffset));
+            if (Math.abs(correctedOffset - groupOffset) < MIN_JUMP_MILLIS + maxDriftMillis) {
+                lastCorrectionMillis = nowMillis;
+                groupOffset = correctedOffset;
+            }
+        }
+    }
+
+    private long findMedian(long ownOffset, ToLongFunction<PeerClock> getOffset) {
+        for (int slot = 0; slot < peerClocks.length; slot++) {
+            sortedOffsets[slot] = getOffset.applyAsLong(peerClocks[slot]);
+        }
+        sortedOffsets[peerClocks.length] = ownOffset;
+        Arrays.sort(sortedOffsets);
+        return sortedOffsets[peerClocks.length / 2];
     }
 
     private long getMonotonicMillis() {

@@ -49,6 +49,7 @@ public final class Raft {
     private final Election election;
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
+    private final List<ClockProbe> clockProbes;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
 
@@ -60,6 +61,8 @@ public final class Raft {
         election = new Election(state, restartRule);
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
+        clockProbes =
+                state.peers.stream().map(peer -> new ClockProbe(state, peer)).toList();
         state.commitThrough(log.getRecoveredCommitIndex());
         registerMetrics(runtime);
     }
@@ -164,7 +167,9 @@ public final class Raft {
             case SegmentRepair.FETCH_SEGMENT -> repair.onFetchSegment(link, message);
             case SegmentRepair.SEGMENT -> repair.onSegment(link, message);
             case RaftState.TIMESTAMPED_MESSAGE -> {
-                state.clock.addSample(link.getPeer(), message.readLong());
+                long epochMillis = message.readLong();
+                clockProbes.forEach(probe -> probe.onTimestamp(link, epochMillis));
+                state.clock.addSample(link.getPeer(), epochMillis);
                 decodeOrClose(link, message).ifPresent(decoded -> onRaftMessage(link, decoded));
             }
             default -> throw new MalformedDataException("unknown message type=" + type + " between sequencers");
@@ -215,6 +220,7 @@ public final class Raft {
         log.evictEntries(getCommitIndex());
         state.sendHeldMessages();
         restartRule.sendQueries(nowNanos);
+        clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
         if (leader != null) {
             return leader.replicate(nowNanos, expectsAppend);
         }

@@ -3,7 +3,9 @@ package com.hexmoor.server.sequencer;
 import static com.hexmoor.server.sequencer.SequencerGroup.USD;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,7 +53,6 @@ class SequencerClockTest {
         checkBatchTime();
     }
 
-    /** Followers exchange no messages, so the first one's only sample of the second is from before the correction. */
     @Test
     void forgetsClockThatWasCorrected() {
         group.getMachine(secondFollower).setClockOffsetMillis(DAY_MILLIS);
@@ -109,6 +110,67 @@ class SequencerClockTest {
         checkBatchTime(DAY_MILLIS);
         assertThat(group.readMetric(leader, "hexmoor_raft_clock_offset_seconds"))
                 .isBetween(-86_401.0, -86_399.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 3000, -3000, 20_000})
+    void ignoresDriftOfNewLeader(long partsPerMillion) {
+        startDrift(firstFollower, partsPerMillion);
+        electFirstFollower();
+
+        checkBatchTime();
+        group.scheduler.runFor(80 * SECOND);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3000, -3000, 20_000})
+    void ignoresDriftOfLeaderAlsoAfterAFollowerHasDied(long partsPerMillion) {
+        startDrift(leader, partsPerMillion);
+        checkBatchTime();
+
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(80 * SECOND);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3000, -3000})
+    void ignoresDriftOfTheOnlyFollower(long partsPerMillion) {
+        startDrift(firstFollower, partsPerMillion);
+        assertThat(group.readMetric(firstFollower, "hexmoor_raft_clock_offset_seconds"))
+                .isCloseTo(80 * partsPerMillion / 1e6, within(0.01));
+
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(80 * SECOND);
+        checkBatchTime();
+    }
+
+    @Test
+    void leaderWithInexactClockIgnoresJumpOfTheOnlyFollower() {
+        group.getMachine(leader).setClockOffsetMillis(8);
+        group.scheduler.runFor(SECOND);
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(5 * SECOND);
+
+        checkBatchTimeDuringJump(firstFollower, DAY_MILLIS);
+    }
+
+    /** The leader sees the same samples as when its only follower starts to run slow. */
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresDriftOfLeaderThatBeginsWhileOneSequencerIsDead() {
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(5 * SECOND);
+
+        startDrift(leader, 3000);
+
+        checkBatchTime();
+    }
+
+    private void startDrift(int sequencer, long partsPerMillion) {
+        group.getMachine(sequencer).getRunningProcess().startClockDrift(partsPerMillion);
+        group.scheduler.runFor(80 * SECOND);
     }
 
     private void checkBatchTimeDuringJump(int sequencer, long offsetMillis) {

@@ -47,6 +47,8 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private boolean workRequested;
     private long timerNanos = Long.MAX_VALUE;
     private long workCallCount;
+    private long driftStartNanos;
+    private long driftPartsPerMillion;
 
     SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine, int workerCount) {
         this.cluster = cluster;
@@ -90,12 +92,24 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public long getNanoTime() {
-        return scheduler.getNowNanos() + nanoTimeOffset;
+        return scheduler.getNowNanos() + nanoTimeOffset + getDriftNanos();
     }
 
     @Override
     public long getEpochMillis() {
-        return getTrueEpochMillis(scheduler) + machine.getClockOffsetMillis();
+        return START_EPOCH_MILLIS
+                + (scheduler.getNowNanos() + getDriftNanos()) / Scheduler.MILLISECOND
+                + machine.getClockOffsetMillis();
+    }
+
+    /** Makes the wall clock and the monotonic clock run fast by partsPerMillion from now on. Call it at most once. */
+    public void startClockDrift(long partsPerMillion) {
+        driftStartNanos = scheduler.getNowNanos();
+        driftPartsPerMillion = partsPerMillion;
+    }
+
+    private long getDriftNanos() {
+        return (scheduler.getNowNanos() - driftStartNanos) * driftPartsPerMillion / 1_000_000;
     }
 
     /** Returns the wall-clock time of a machine whose clock has never jumped. */
