@@ -31,7 +31,7 @@ final class RoundTripMonitor {
     private static final int MIN_SLOW_PINGS = 4;
     private static final int MAX_SLOW_PINGS = 80;
 
-    /** The number of fast pings after which no evidence of slowness remains. */
+    /** The number of fast pings, beyond the first SAMPLE_COUNT, after which no evidence of slowness remains. */
     private static final int RECOVERY_PINGS = 16;
 
     private static final long MIN_BACKOFF_NANOS = 60_000_000_000L;
@@ -64,6 +64,7 @@ final class RoundTripMonitor {
     private final List<Peer> peers;
     private long nextPingNanos;
     private long pingedPosition;
+    private int fastPingCount;
 
     /** At 1, the leader gives way. */
     private double slownessEvidence;
@@ -116,9 +117,12 @@ final class RoundTripMonitor {
         long followersNanos = Math.min(peers.getFirst().reportedNanos, peers.getLast().reportedNanos);
         long excessNanos = ownNanos - Math.round(SLOWDOWN_FACTOR * followersNanos) - SLOWDOWN_MARGIN_NANOS;
         double severity = excessNanos / SEVERE_EXCESS_NANOS;
-        double change = isLeader && followersNanos != UNKNOWN && excessNanos > 0
+        boolean isSlow = isLeader && followersNanos != UNKNOWN && excessNanos > 0;
+        fastPingCount = isSlow ? 0 : Math.min(fastPingCount + 1, SAMPLE_COUNT);
+        // Consecutive medians share their samples, so a short run of fast ones is mostly noise.
+        double change = isSlow
                 ? Math.clamp(severity * severity / MIN_SLOW_PINGS, 1.0 / MAX_SLOW_PINGS, 1.0 / MIN_SLOW_PINGS)
-                : -1.0 / RECOVERY_PINGS;
+                : -1.0 / (fastPingCount < SAMPLE_COUNT ? MAX_SLOW_PINGS : RECOVERY_PINGS);
         slownessEvidence = Math.clamp(slownessEvidence + change, 0, 1);
         if (slownessEvidence < 1 || nowNanos < nextTransferNanos) {
             return false;
