@@ -87,12 +87,24 @@ public final class NodeMain {
 
     /** Stops at once and without shutdown hooks, because the node's state can no longer be trusted. */
     private static void halt(EventLog log, Throwable failure) {
-        if (failure instanceof SettingConflictException) {
-            log.close();
-            System.err.println("hexmoor: " + failure.getMessage());
-            Runtime.getRuntime().halt(1);
-        }
         try {
+            reportFailure(log, failure);
+        } finally {
+            Runtime.getRuntime()
+                    .halt(
+                            switch (failure) {
+                                case SettingConflictException _ -> 1;
+                                case SyncFailure _ -> SYNC_FAILURE_EXIT_CODE;
+                                default -> FATAL_ERROR_EXIT_CODE;
+                            });
+        }
+    }
+
+    /** Writes only through log, and closes it, because standard error may block forever. */
+    static void reportFailure(EventLog log, Throwable failure) {
+        if (failure instanceof SettingConflictException) {
+            log.writeLine("hexmoor: " + failure.getMessage());
+        } else {
             var stackTrace = new StringWriter();
             failure.printStackTrace(new PrintWriter(stackTrace));
             log.log(
@@ -104,10 +116,8 @@ public final class NodeMain {
                     Thread.currentThread().getName(),
                     "stack_trace",
                     stackTrace);
-            log.close();
-            System.err.println("hexmoor: stopped by a fatal error: " + failure);
-        } finally {
-            Runtime.getRuntime().halt(failure instanceof SyncFailure ? SYNC_FAILURE_EXIT_CODE : FATAL_ERROR_EXIT_CODE);
+            log.writeLine("hexmoor: stopped by a fatal error: " + failure);
         }
+        log.close();
     }
 }

@@ -41,6 +41,11 @@ public final class EventLog {
         appendFields(line, "time", Instant.now(), "level", level.getName(), "node", nodeId, "event", event);
         appendFields(line, fields);
         line.setCharAt(line.length() - 1, '}');
+        writeLine(line.toString());
+    }
+
+    /** Queues a line of plain text. */
+    public void writeLine(String line) {
         writer.execute(() -> output.println(line));
     }
 

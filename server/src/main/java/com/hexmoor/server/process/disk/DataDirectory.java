@@ -122,15 +122,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
     @Override
     public void syncDirectory(String directory) {
         Path path = root.resolve(directory);
-        // Only a failed fsync can lose writes. After a failed open, a restart is safe.
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            try {
-                channel.force(true);
-            } catch (IOException e) {
-                var failure = new SyncFailure(path, e);
-                onFatalError.accept(failure);
-                throw failure;
-            }
+        try {
+            forceDirectory(path);
         } catch (NoSuchFileException absent) {
             // An absent directory has no entries to make durable.
         } catch (IOException e) {
@@ -208,9 +201,16 @@ public final class DataDirectory implements Disk, AutoCloseable {
         durableDirectories.add(directory);
     }
 
-    private static void forceDirectory(Path directory) throws IOException {
+    /** Throws IOException only for a failed open, after which a restart is safe. */
+    private void forceDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
+            try {
+                channel.force(true);
+            } catch (IOException e) {
+                var failure = new SyncFailure(directory, e);
+                onFatalError.accept(failure);
+                throw failure;
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.UUID;
@@ -175,5 +176,20 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> file.read(0, new byte[1], 0, 1)).isInstanceOf(CorruptDataException.class);
         file.close();
         assertThatThrownBy(() -> file.read(0, new byte[1], 0, 1)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    /** An interrupt makes the next fsync fail. */
+    @Test
+    void failedSyncOfANewDirectoryIsFatal() throws IOException {
+        var failures = new ArrayList<Throwable>();
+        try (var disk = new DataDirectory(root.resolve("data"), CLUSTER_ID, "a", failures::add)) {
+            Thread.currentThread().interrupt();
+            try {
+                assertThatThrownBy(() -> disk.open("USD/marker")).isInstanceOf(SyncFailure.class);
+            } finally {
+                Thread.interrupted();
+            }
+        }
+        assertThat(failures).singleElement().isInstanceOf(SyncFailure.class);
     }
 }
