@@ -131,7 +131,8 @@ final class Checkpointer {
             attempt = new Attempt();
         } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
-                    && engine.getLastOperationPosition() == checkpointedOperationPosition) {
+                    && engine.getLastOperationPosition() == checkpointedOperationPosition
+                    && !store.lacksChecksum()) {
                 scheduleNext();
             } else {
                 attempt = new Attempt();

@@ -26,6 +26,7 @@ public final class CheckpointReader {
     private final AccountVisitor visitor;
     private final boolean verifiesChain;
     private long chainChecksum;
+    private boolean hasChecksum;
 
     /** owner is null for a common checkpoint, whose metadata identifies it. */
     public CheckpointReader(@Nullable FileOwner owner, AccountVisitor visitor) {
@@ -56,6 +57,11 @@ public final class CheckpointReader {
         return metadata;
     }
 
+    /** Returns whether the last file that was read states the chain's checksum. */
+    boolean hasChecksum() {
+        return hasChecksum;
+    }
+
     /** Returns the checksum through the last block that was read. */
     long getChainChecksum() {
         return chainChecksum;
@@ -75,7 +81,8 @@ public final class CheckpointReader {
                 case ACCOUNT_BLOCK -> decodeAccounts(reader);
                 case METADATA_BLOCK -> {
                     byte[] metadata = reader.readSizedBytes();
-                    if (verifiesChain && reader.hasRemaining() && reader.readLong() != expectedChecksum) {
+                    hasChecksum = reader.hasRemaining();
+                    if (verifiesChain && hasChecksum && reader.readLong() != expectedChecksum) {
                         throw new CorruptDataException(
                                 "file " + path + " or an earlier one has blocks of another ledger or checkpoint");
                     }
