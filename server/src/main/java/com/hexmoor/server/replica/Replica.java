@@ -27,6 +27,7 @@ import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryMaintenance;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
@@ -91,6 +92,7 @@ final class Replica implements ReplicaView {
                         ? null
                         : new ArchivedHistory(
                                 archive, runtime.getCluster().ledgers().get(ledger)));
+        history.requireLedger(ledger);
         // An open file would keep its disk space after the rebuild has deleted it.
         try {
             idIndex = new IdIndex(
@@ -126,7 +128,13 @@ final class Replica implements ReplicaView {
                 directory.openMigratedHistory(),
                 memory,
                 OutcomeRepair.DELAY_NANOS);
-        catchUp = new CatchUp(runtime, ledger, inbox, services.transferLinks(), memory.getTotalBytes());
+        catchUp = new CatchUp(
+                runtime,
+                ledger,
+                inbox,
+                () -> HistoryTip.readTip(history),
+                services.transferLinks(),
+                memory.getTotalBytes());
         historyServer = new HistoryServer(ledger, history, services.transfers());
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);

@@ -3,12 +3,16 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files of one replica that have valid checksums, but are stale, cut short, missing or another ledger's. */
@@ -50,7 +54,7 @@ class ReplicaDamageTest {
     }
 
     @Test
-    void missingSealedSegmentIsRepairedWhenASnapshotNeedsIt() {
+    void missingSealedSegmentIsRepairedAndNotOmittedFromACopy() {
         var cluster = new DamageCluster(Map.of());
         cluster.commitTransfers("USD", 1000);
         cluster.restartMachine(cluster.replicas.getFirst(), disk -> disk.loseFile(FIRST_SEGMENT));
@@ -128,6 +132,45 @@ class ReplicaDamageTest {
         cluster.restartMachine(machine, disk -> disk.loseFile("ledgers/USD/history-2/" + name));
         cluster.waitUntilReady(machine);
         assertThat(countSegments(machine)).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD, USD", "USD, EUR", "EUR, USD"})
+    void replicaOfAnotherLogDoesNotAppendItsSiblingsHistory(String oldLedger, String newLedger) {
+        requireOtherLogRefused(oldLedger, newLedger, 1 << 20);
+    }
+
+    /** A sequencer skips dropped segments that lack the ledger, and no longer has their checksums. */
+    @Test
+    @ExpectedFailure("the state of the other log")
+    void replicaOfAnotherLogDoesNotSkipADroppedLogSegment() {
+        requireOtherLogRefused("USD", "EUR", 4096);
+    }
+
+    /** Every other node returns on an old disk, and the log then continues past the first replica's position. */
+    private static void requireOtherLogRefused(String oldLedger, String newLedger, int logSegmentBytes) {
+        var cluster = new DamageCluster(
+                Map.of("snapshot_min_lag_bytes", "100000000", "log_segment_bytes", Integer.toString(logSegmentBytes)));
+        SimulatedMachine machine = cluster.replicas.getFirst();
+        List<SimulatedMachine> others = cluster.context.findMachines(
+                node -> node.index() != machine.getConfig().index());
+        List<SimulatedDisk> oldDisks =
+                others.stream().map(other -> other.getDisk().copy()).toList();
+        cluster.commitTransfers(oldLedger, 10);
+        List<NodeStatus.Replica> expected = machine.getStatus().replicas();
+        cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        for (int index = 0; index < others.size(); index++) {
+            others.get(index).setDisk(oldDisks.get(index));
+            others.get(index).start(NodeFactory::createNode);
+        }
+        cluster.runFor(10);
+        cluster.commitTransfers(newLedger, 1000);
+        machine.start(NodeFactory::createNode);
+        cluster.runFor(10);
+        assertThat(machine.getStatus().replicas())
+                .as("the state of the other log")
+                .isEqualTo(expected);
+        assertThat(machine.getStatus().ready()).isFalse();
     }
 
     @Test

@@ -9,10 +9,12 @@ import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class CatchUp {
     private final NodeRuntime runtime;
     private final int ledger;
     private final Inbox inbox;
+    private final Supplier<HistoryTip> tipReader;
     private final PeerLinks peers;
     /** The size of a request, and of the inbox below which the next one is sent. */
     private final int windowBytes;
@@ -60,10 +63,17 @@ public final class CatchUp {
     private @Nullable String problem;
 
     /** memoryBytes is the replica's share of the heap. */
-    public CatchUp(NodeRuntime runtime, int ledger, Inbox inbox, PeerLinks peers, long memoryBytes) {
+    public CatchUp(
+            NodeRuntime runtime,
+            int ledger,
+            Inbox inbox,
+            Supplier<HistoryTip> tipReader,
+            PeerLinks peers,
+            long memoryBytes) {
         this.runtime = runtime;
         this.ledger = ledger;
         this.inbox = inbox;
+        this.tipReader = tipReader;
         this.peers = peers;
         maxSliceBytes = Math.clamp(memoryBytes / 512, 8 << 10, Integer.MAX_VALUE);
         // Windows in proportion to the load let a node's ledgers finish together; with equal ones the busiest is last
@@ -162,6 +172,9 @@ public final class CatchUp {
         }
         boolean advanced = inbox.addHistory(piece.afterPosition(), piece.records());
         problem = advanced ? null : problem;
+        if (piece.afterPosition() == HistoryPiece.CONTRADICTED) {
+            setContradicted();
+        }
         // A reply after the timeout often means that this node is the busy one.
         positions.setExcludedUntil(link.getPeer(), 0);
         if (!advanced) {
@@ -210,7 +223,7 @@ public final class CatchUp {
         Integer sibling = known.findFurthestAhead(cursor.position(), nowNanos);
         var message = new ByteWriter();
         if (sibling != null) {
-            message = HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes);
+            message = tipReader.get().encode(HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes));
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
             cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
             message.writeVarint(maxSliceBytes);

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.MessageType;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,8 +36,19 @@ public final class HistoryServer {
 
     public void onFetchHistory(Link link, ByteReader request) {
         var transfer = new HistoryTransfer(link, request.readVarint(), request.readVarintAsInt());
+        HistoryTip tip = HistoryTip.decode(request);
         transfers.put(link.getPeer(), transfer);
-        queue.addTransfer(transfer);
+        history.checkTip(tip, isContradicted -> {
+            if (!isContradicted) {
+                queue.addTransfer(transfer);
+            } else if (transfers.remove(link.getPeer(), transfer)) {
+                link.send(new ByteWriter()
+                        .writeByte(MessageType.HISTORY)
+                        .writeVarint(ledger)
+                        .writeVarint(HistoryPiece.CONTRADICTED)
+                        .writeBoolean(true));
+            }
+        });
     }
 
     public void close() {

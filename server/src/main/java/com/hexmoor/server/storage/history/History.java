@@ -81,6 +81,11 @@ public final class History {
         retainedPrefixes.add(store.archived);
     }
 
+    /** Makes a segment count as damaged once a reader finds an operation in it that does not name ledger. */
+    public void requireLedger(int ledger) {
+        store.ledger = ledger;
+    }
+
     /** Returns the position of the last mark. */
     public long getEndPosition() {
         return tail.getMark().position();
@@ -247,6 +252,15 @@ public final class History {
                     out.truncate(initialLength);
                     onRead.accept(out);
                 });
+    }
+
+    /** Passes to onChecked whether this history contradicts a sibling's tip. Records that are unavailable do not. */
+    public void checkTip(HistoryTip tip, Consumer<Boolean> onChecked) {
+        if (tip.position() <= getLocalPosition()) {
+            onChecked.accept(false);
+        } else {
+            scan(readQueue, tip::isContradictedBy, onChecked, _ -> onChecked.accept(false));
+        }
     }
 
     /**

@@ -79,6 +79,11 @@ final class RecentBlocks {
         }
     }
 
+    /** Returns the position of the last record in memory, or 0. */
+    long getLastPosition() {
+        return firstSequence < nextSequence ? getBlock(nextSequence - 1).getLastPosition() : 0;
+    }
+
     boolean contains(long position) {
         return firstSequence < nextSequence
                 && position >= getBlock(firstSequence).getPosition(0);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * another copy can replace it; any other gives {@link CorruptDataException}.
  */
 final class SegmentStore {
+    static final int ANY_LEDGER = -1;
+
     private static final int MAX_ARCHIVE_PAGE_BYTES = 32 << 10;
 
     /** The archive cache holds this many times pageBytes. */
@@ -45,6 +47,9 @@ final class SegmentStore {
     volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
     volatile SegmentPrefix archived = SegmentPrefix.EMPTY;
     volatile SegmentPrefix deleted = SegmentPrefix.EMPTY;
+
+    /** The ledger that every record must name. */
+    volatile int ledger = ANY_LEDGER;
 
     /** The range of the {@link Backfill} in progress, or the empty one. For the node thread. */
     BackfillRange backfillRange = BackfillRange.EMPTY;
@@ -157,7 +162,6 @@ final class SegmentStore {
         });
     }
 
-    /** Runs access to a segment, and schedules its repair if it is sealed and damaged. */
     private <T> T classifyFailures(long number, Supplier<T> access) {
         try {
             return access.get();
@@ -167,15 +171,20 @@ final class SegmentStore {
             }
             throw new HistoryUnavailableException(failure);
         } catch (CorruptDataException damage) {
-            if (number >= sealed.segmentCount()) {
-                throw damage;
-            }
-            evictSegment(number);
-            if (number >= deleted.segmentCount()) {
-                damagedNumbers.add(number);
-            }
-            throw new HistoryUnavailableException(damage);
+            throw classifyDamage(number, damage);
         }
+    }
+
+    /** Returns the exception for a reader of the damaged segment, and schedules its repair if it is sealed. */
+    RuntimeException classifyDamage(long number, CorruptDataException damage) {
+        if (number >= sealed.segmentCount()) {
+            return damage;
+        }
+        evictSegment(number);
+        if (number >= deleted.segmentCount()) {
+            damagedNumbers.add(number);
+        }
+        return new HistoryUnavailableException(damage);
     }
 
     /** Returns the marks that are stored with a segment; none if they are lost, which only makes replies longer. */

@@ -18,6 +18,7 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.storage.history.History;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
@@ -106,7 +107,7 @@ class CatchUpTest {
             var links = new PeerLinks(runtime);
             var reply = new ByteWriter().writeByte(Slice.STATUS_OK);
             new Slice(LogCursor.START).drainTo(new LogCursor(LOG_POSITION, 0), reply);
-            new CatchUp(runtime, 0, inbox, links, 1 << 20)
+            new CatchUp(runtime, 0, inbox, () -> HistoryTip.NONE, links, 1 << 20)
                     .onSlice(links.getLink(0), new ByteReader(reply.toByteArray()), runtime.getNanoTime());
             return new ScriptedNode((_, _) -> {});
         });
@@ -154,7 +155,7 @@ class CatchUpTest {
 
     private Node createReplica(NodeRuntime runtime) {
 
-        var catchUp = new CatchUp(runtime, 0, inbox, new PeerLinks(runtime), 1 << 20);
+        var catchUp = new CatchUp(runtime, 0, inbox, () -> HistoryTip.NONE, new PeerLinks(runtime), 1 << 20);
         return new ScriptedNode(
                 (link, message) -> {
                     long previousPosition = inbox.getCursor().position();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
     static LongStream listSeeds() {
@@ -174,6 +176,38 @@ class HistoryTest {
         assertThatThrownBy(() -> checkFetch(model, 0))
                 .isInstanceOf(CorruptDataException.class)
                 .hasMessageContaining("lacks the outcome");
+    }
+
+    /** Both histories have the same positions and sizes, and differ only in the ledger of their operations. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000})
+    void segmentOfAnotherLedgerIsDamaged(int recordCount) {
+        var harness = new ComponentHarness(1, Map.of("history_segment_bytes", "4096"));
+        for (int ledger = 0; ledger < 2; ledger++) {
+            var history = new History(harness.getRuntime(), "history-" + ledger, 0);
+            byte[] payload = new ByteWriter()
+                    .writeVarint(1)
+                    .writeByte(OperationCodec.TAG_PAIR)
+                    .writeVarint(ledger)
+                    .writeLong(0)
+                    .writeLong(0)
+                    .toByteArray();
+            for (int position = 1; position <= recordCount; position++) {
+                history.write(history.reserve(position, 0, payload.length), payload, 0);
+                history.setOutcomeAt(position, Outcome.COMMITTED);
+            }
+            history.appendMark(new LogCursor(recordCount, 0));
+            harness.setWork(nowNanos -> history.doWork(nowNanos, recordCount));
+            harness.runFor(10 * Scheduler.SECOND);
+            harness.restartAfterCrash();
+        }
+        String name = HistoryFormat.getFileName(0, HistoryFormat.SEGMENT_SUFFIX);
+        harness.getDisk().replaceFile("history-0/" + name, harness.getDisk().readFile("history-1/" + name));
+        var history = new History(harness.getRuntime(), "history-0", 0);
+        history.requireLedger(0);
+        assertThatThrownBy(() -> history.readForReplay(0, 1 << 20))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("another ledger");
     }
 
     @Test
