@@ -1,5 +1,7 @@
 package com.hexmoor.server.storage;
 
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -48,7 +50,7 @@ final class OnDemandFile implements DiskFile {
         }
     }
 
-    /** Returns 0 if the file is absent. */
+    /** Returns 0 if the file is absent, and throws {@link CorruptDataException} if it is unavailable. */
     private synchronized long useFile(ToLongFunction<DiskFile> action) {
         DiskFile file = retained != null ? retained : opener.get();
         if (file == null) {
@@ -59,6 +61,8 @@ final class OnDemandFile implements DiskFile {
                 retained = file;
             }
             return action.applyAsLong(file);
+        } catch (ArchiveException failure) {
+            throw new CorruptDataException("a snapshot cannot read an archived file: " + failure.getMessage());
         } finally {
             if (retained == null) {
                 file.close();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the files of a history that is not open belong together, and to a checkpoint. It changes no file, and reads
- * records only from the unsealed segments that were written undecided. Methods block, and throw {@link
+ * records only from the last block and the unsealed segments that were written undecided. Methods block, and throw {@link
  * CorruptDataException}.
  */
 public final class HistoryVerifier {
@@ -66,15 +66,16 @@ public final class HistoryVerifier {
                 requireStart(number, segment.afterPosition(), afterPosition);
                 afterPosition = footer.range().lastPosition();
                 if (!footer.isDecided()) {
-                    verifySegment(segment, isUndecidedInCheckpoint);
+                    verifySegment(segment, 0, isUndecidedInCheckpoint);
                 }
             }
         }
         requireStart(journal.activeNumber, journal.activeAfterPosition, afterPosition);
-        if (!journal.isActiveDecided) {
+        int blockCount = journal.activeIndex.getBlockCount();
+        if (blockCount > 0) {
             SharedFile shared = openSegmentFile(journal.activeNumber);
             try (var active = new Segment(journal.activeNumber, afterPosition, shared, journal.activeIndex)) {
-                verifySegment(active, isUndecidedInCheckpoint);
+                verifySegment(active, journal.isActiveDecided ? blockCount - 1 : 0, isUndecidedInCheckpoint);
             }
         }
         var block = new RecordBlock(0);
@@ -84,10 +85,10 @@ public final class HistoryVerifier {
         }
     }
 
-    private void verifySegment(Segment segment, LongPredicate isUndecidedInCheckpoint) {
+    private void verifySegment(Segment segment, int firstBlock, LongPredicate isUndecidedInCheckpoint) {
         var buffer = new ByteWriter();
         var block = new RecordBlock(0);
-        for (int nextBlock = 0; nextBlock < segment.index().getBlockCount(); ) {
+        for (int nextBlock = firstBlock; nextBlock < segment.index().getBlockCount(); ) {
             nextBlock = segment.readBlocks(nextBlock, READ_BYTES, buffer);
             for (var in = new ByteReader().wrap(buffer.getArray(), 0, buffer.getLength()); in.hasRemaining(); ) {
                 Segment.decodeBlock(in, block);

@@ -1,0 +1,41 @@
+package com.hexmoor.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.storage.archive.ArchiveCache;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OnDemandFileTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAFileThatMayBeReplacedStaysOpen(boolean isFinal) {
+        var disk = new SimulatedDisk(new Random(1));
+        disk.replaceFile("segment", new byte[10]);
+        try (var file = new OnDemandFile(() -> disk.open("segment"), _ -> isFinal)) {
+            assertThat(file.getSize()).isEqualTo(10);
+            assertThat(disk.countOpenFiles()).isEqualTo(isFinal ? 0 : 1);
+            disk.replaceFile("segment", new byte[20]);
+            assertThat(file.getSize()).isEqualTo(isFinal ? 20 : 10);
+        }
+        assertThat(disk.countOpenFiles()).isZero();
+    }
+
+    /** A segment that is deleted during a snapshot is read from the archive. */
+    @Test
+    void archiveFailureFailsOnlyTheSnapshot() {
+        var archive = new SimulatedArchive(new Random(1));
+        archive.getObjects().put("segment", new byte[10]);
+        DiskFile object = ArchiveCache.openSequential(archive, "segment");
+        archive.setFailureProbability(1);
+        var file = new OnDemandFile(() -> object, _ -> true);
+        assertThatThrownBy(() -> file.read(0, new byte[10], 0, 10)).isInstanceOf(CorruptDataException.class);
+    }
+}
