@@ -24,6 +24,9 @@ for each colliding id of version 2, is still outside the budget. A random key fo
 
 **A mistake that the test caught.** The first version left the old runs out of the list that searches use.
 
+**Measured.** On a local cluster of the previous release, such ids stopped a ledger with 32,771 undecided operations. After a restart of each replica on this build,
+five consecutive probes committed within 6 s, 20,000 retries of the stored ids moved no money, and `verify` passed. This was one run.
+
 **Cost.** Data format version 3. A node of the previous release stops with a version error if it copies a snapshot from an upgraded sibling. Each operation
 costs two SipHash calls, one of them in the background. `docs/ids.md` lists the lasting effects on an upgraded ledger.
 
