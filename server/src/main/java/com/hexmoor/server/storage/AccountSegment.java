@@ -1,5 +1,7 @@
 package com.hexmoor.server.storage;
 
+import com.hexmoor.server.runtime.CorruptDataException;
+
 /**
  * The accounts of one hash prefix in an {@link AccountTable}: a linear-probing table small enough to rebuild without a
  * visible pause.
@@ -17,6 +19,9 @@ final class AccountSegment {
     static final int BALANCE = 1;
     static final int LIMIT = 2;
     static final int METADATA = 3;
+
+    /** The metadata from this bit up is a checksum, which makes the XOR of all of a record's 16-bit words 0. */
+    static final int CHECKSUM_SHIFT = 48;
 
     // A layout is (range of home offsets << 8 | MIXED_FLAG or 0 | depth), so a lookup finds the home slot from one
     // long.
@@ -53,6 +58,31 @@ final class AccountSegment {
         return (int) Math.unsignedMultiplyHigh(hash, layout >>> LENGTH_SHIFT) & -RECORD_LONGS;
     }
 
+    /** Throws {@link CorruptDataException} if the record or empty slot at offset does not match its checksum. */
+    static void verifyRecord(long[] records, int offset) {
+        long combined = records[offset + KEY]
+                ^ records[offset + BALANCE]
+                ^ records[offset + LIMIT]
+                ^ records[offset + METADATA];
+        if (computeChecksum(combined) != 0) {
+            throw new CorruptDataException(
+                    "the record of account=" + ~records[offset + KEY] + " fails its checksum in memory");
+        }
+    }
+
+    /** Changes the checksum by the difference, so that a damaged record stays detectable. */
+    static void setField(long[] records, int offset, int field, long value) {
+        long difference = records[offset + field] ^ value;
+        records[offset + field] = value;
+        records[offset + METADATA] ^= computeChecksum(difference);
+    }
+
+    /** Returns the XOR of the 16-bit words of value, in the bits of the checksum. */
+    static long computeChecksum(long value) {
+        long halves = value ^ value << 32;
+        return (halves ^ halves << 16) & -1L << CHECKSUM_SHIFT;
+    }
+
     int getAccountCount() {
         return accountCount;
     }
@@ -73,10 +103,11 @@ final class AccountSegment {
         return (layout & MIXED_FLAG) == 0 && totalDisplacement > MAX_MEAN_DISPLACEMENT * (accountCount + 16L);
     }
 
-    /** Stores a record and returns its offset. */
+    /** Stores a record whose metadata has its checksum, and returns its offset. */
     int add(long key, long balance, long overdraftLimit, long metadata) {
         int offset = getHomeOffset(placement, layout, ~key, placement.hashNumber(~key));
         while (records[offset] != 0) {
+            verifyRecord(records, offset);
             if (records[offset] == key) {
                 throw new IllegalStateException("account number=" + ~key + " already exists");
             }
@@ -104,6 +135,8 @@ final class AccountSegment {
     AccountSegment copyAccounts(long mask, long value, int newDepth, boolean isMixed, int slotCount) {
         var target = new AccountSegment(placement, newDepth, isMixed, slotCount);
         for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+            // A damaged key would move its record out of the account's probe sequence.
+            verifyRecord(records, offset);
             if (isSelected(records[offset], mask, value)) {
                 target.add(
                         records[offset],

@@ -6,6 +6,8 @@ import static com.hexmoor.server.storage.AccountSegment.LIMIT;
 import static com.hexmoor.server.storage.AccountSegment.LINE_LONGS;
 import static com.hexmoor.server.storage.AccountSegment.METADATA;
 import static com.hexmoor.server.storage.AccountSegment.RECORD_LONGS;
+import static com.hexmoor.server.storage.AccountSegment.setField;
+import static com.hexmoor.server.storage.AccountSegment.verifyRecord;
 
 import com.hexmoor.server.runtime.CacheLines;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -20,14 +22,15 @@ import java.util.List;
  * an account's hash to an {@link AccountSegment}, and segments grow and split one at a time.
  *
  * <p>A slot handle is a directory index in the high half and an array offset in the low half. It is valid until the
- * next {@link #insert}.
+ * next {@link #insert}. Lookups and scans throw {@link CorruptDataException} at a record that fails its checksum.
  */
 public final class AccountTable extends Padded {
-    // A record's metadata is (epoch of the last write << 28 | state << 24 | tag).
+    // A record's metadata is (checksum << 48 | epoch of the last write << 28 | state << 24 | tag).
     private static final int STATE_SHIFT = 24;
     private static final int EPOCH_SHIFT = 28;
     private static final int TAG_MASK = (1 << STATE_SHIFT) - 1;
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
+    static final int MAX_EPOCH = (1 << (AccountSegment.CHECKSUM_SHIFT - EPOCH_SHIFT)) - 1;
 
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOT_COUNT = 8;
@@ -109,7 +112,9 @@ public final class AccountTable extends Padded {
         if (number < 0) {
             throw new IllegalArgumentException("account number=" + number + " is negative");
         }
-        long slot = addRecord(number, balance, overdraftLimit, epoch << EPOCH_SHIFT | encodeState(state));
+        long metadata = epoch << EPOCH_SHIFT | encodeState(state);
+        long checksum = AccountSegment.computeChecksum(~number ^ balance ^ overdraftLimit ^ metadata);
+        long slot = addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
         stateHash += getHash(slot);
         return slot;
@@ -137,15 +142,13 @@ public final class AccountTable extends Padded {
     private void switchToKeyedHash() {
         // A scan's progress is a prefix of the old hash.
         activeSnapshots.forEach(snapshot -> snapshot.scanSegments(Long.MAX_VALUE));
-        var unmoved = new ArrayDeque<long[]>();
-        for (int index = 0; index < segments.length; index += 1 << (directoryDepth - segments[index].depth)) {
-            unmoved.add(segmentRecords[index]);
-        }
+        ArrayDeque<long[]> unmoved = listSegmentRecords();
         placement = new AccountPlacement(placement.hasher(), true);
         allocateDirectory(0);
         installSegment(0, new AccountSegment(placement, 0, false, MIN_SLOT_COUNT));
         for (long[] records = unmoved.poll(); records != null; records = unmoved.poll()) {
             for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+                verifyRecord(records, offset);
                 if (records[offset + KEY] != 0) {
                     addRecord(
                             ~records[offset + KEY],
@@ -155,6 +158,14 @@ public final class AccountTable extends Padded {
                 }
             }
         }
+    }
+
+    private ArrayDeque<long[]> listSegmentRecords() {
+        var arrays = new ArrayDeque<long[]>();
+        for (int index = 0; index < segments.length; index += 1 << (directoryDepth - segments[index].depth)) {
+            arrays.add(segmentRecords[index]);
+        }
+        return arrays;
     }
 
     /** Returns the slots of the largest segment, which bound the cost of a probe and of a rebuild. */
@@ -219,7 +230,7 @@ public final class AccountTable extends Padded {
         prepareWrite(records, offset);
         storeTag(records, offset, tag);
         stateHash += amount * getBalanceWeight(records[offset + KEY]);
-        records[offset + BALANCE] += amount;
+        setField(records, offset, BALANCE, records[offset + BALANCE] + amount);
     }
 
     /** Passes the accounts in the first count slots to the running snapshots, as a write would. A slot may be -1. */
@@ -238,9 +249,9 @@ public final class AccountTable extends Padded {
     public void addUnhashed(long slot, long amount, int tag) {
         long[] records = getRecords(slot);
         int offset = (int) slot;
-        records[offset + BALANCE] += amount;
-        records[offset + METADATA] = (records[offset + METADATA] & encodeState(STATE_MASK)) | epoch << EPOCH_SHIFT;
-        storeTag(records, offset, tag);
+        setField(records, offset, BALANCE, records[offset + BALANCE] + amount);
+        long stateBits = records[offset + METADATA] & encodeState(STATE_MASK);
+        setField(records, offset, METADATA, epoch << EPOCH_SHIFT | stateBits | encodeTag(tag));
     }
 
     /** Adds to the table's hash the amounts in [start, limit), which were added to the accounts in the same elements. */
@@ -258,8 +269,8 @@ public final class AccountTable extends Padded {
         long stateBits = encodeState(state);
         prepareWrite(records, offset);
         long previousHash = hashRecord(records, offset);
-        records[offset + LIMIT] = overdraftLimit;
-        records[offset + METADATA] = (records[offset + METADATA] & ~encodeState(STATE_MASK)) | stateBits;
+        setField(records, offset, LIMIT, overdraftLimit);
+        setField(records, offset, METADATA, (records[offset + METADATA] & ~encodeState(STATE_MASK)) | stateBits);
         stateHash += hashRecord(records, offset) - previousHash;
     }
 
@@ -273,10 +284,14 @@ public final class AccountTable extends Padded {
     }
 
     private static void storeTag(long[] records, int offset, int tag) {
+        setField(records, offset, METADATA, (records[offset + METADATA] & ~(long) TAG_MASK) | encodeTag(tag));
+    }
+
+    private static long encodeTag(int tag) {
         if ((tag & ~TAG_MASK) != 0) {
             throw new IllegalArgumentException("tag=" + tag + " exceeds 24 bits");
         }
-        records[offset + METADATA] = (records[offset + METADATA] & ~(long) TAG_MASK) | tag;
+        return tag;
     }
 
     public int getAccountCount() {
@@ -301,7 +316,32 @@ public final class AccountTable extends Padded {
 
     /** Declares the current content checkpointed, so that the next increment omits what was just loaded. */
     public void markCheckpointed() {
-        checkpointEpoch = ++epoch;
+        advanceEpoch();
+        checkpointEpoch = epoch;
+    }
+
+    /** At MAX_EPOCH it finishes the running scans, after which only the order relative to checkpointEpoch matters. */
+    private void advanceEpoch() {
+        if (epoch == MAX_EPOCH) {
+            activeSnapshots.forEach(snapshot -> snapshot.scanSegments(Long.MAX_VALUE));
+            for (long[] records : listSegmentRecords()) {
+                for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+                    storeEpoch(records, offset, decodeEpoch(records[offset + METADATA]) < checkpointEpoch ? 0 : 1);
+                }
+            }
+            checkpointEpoch = 1;
+            epoch = 1;
+        }
+        epoch++;
+    }
+
+    private static void storeEpoch(long[] records, int offset, long writeEpoch) {
+        long stateAndTag = records[offset + METADATA] & ((1L << EPOCH_SHIFT) - 1);
+        setField(records, offset, METADATA, writeEpoch << EPOCH_SHIFT | stateAndTag);
+    }
+
+    private static long decodeEpoch(long metadata) {
+        return metadata >>> EPOCH_SHIFT & MAX_EPOCH;
     }
 
     /**
@@ -312,7 +352,8 @@ public final class AccountTable extends Padded {
      */
     public Snapshot startSnapshot(
             boolean onlyChangedSinceLastCheckpoint, boolean isCheckpoint, AccountVisitor visitor) {
-        var snapshot = new Snapshot(onlyChangedSinceLastCheckpoint ? checkpointEpoch : 0, ++epoch, visitor);
+        advanceEpoch();
+        var snapshot = new Snapshot(onlyChangedSinceLastCheckpoint ? checkpointEpoch : 0, epoch, visitor);
         if (isCheckpoint) {
             checkpointEpoch = epoch;
         }
@@ -388,8 +429,9 @@ public final class AccountTable extends Padded {
         }
 
         private void visitRecord(long[] records, int offset) {
+            verifyRecord(records, offset);
             long metadata = records[offset + METADATA];
-            long writeEpoch = metadata >>> EPOCH_SHIFT;
+            long writeEpoch = decodeEpoch(metadata);
             if (writeEpoch < startEpoch) {
                 recomputedHash += hashRecord(records, offset);
                 if (writeEpoch >= firstVisitedEpoch) {
@@ -413,11 +455,13 @@ public final class AccountTable extends Padded {
         long[] records = getRecords(homeSlot);
         int offset = (int) homeSlot;
         for (long key = records[offset]; key != 0; key = records[offset]) {
+            verifyRecord(records, offset);
             if (key == ~number) {
                 return homeSlot >>> 32 << 32 | offset;
             }
             offset = offset + RECORD_LONGS == records.length ? 0 : offset + RECORD_LONGS;
         }
+        verifyRecord(records, offset);
         return -1;
     }
 
@@ -433,7 +477,7 @@ public final class AccountTable extends Padded {
         if (!activeSnapshots.isEmpty()) {
             preserveRecord(records, offset);
         }
-        records[offset + METADATA] = (records[offset + METADATA] & ((1L << EPOCH_SHIFT) - 1)) | epoch << EPOCH_SHIFT;
+        storeEpoch(records, offset, epoch);
     }
 
     private void preserveRecord(long[] records, int offset) {

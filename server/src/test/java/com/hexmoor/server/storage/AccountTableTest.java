@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -146,6 +147,54 @@ class AccountTableTest {
     }
 
     @Test
+    void lookupDetectsEveryFlippedBitOfARecord() {
+        // One flipped bit turns the key of the highest number into an empty slot.
+        for (long number : new long[] {7, Long.MAX_VALUE}) {
+            for (int bit = 0; bit < AccountSegment.RECORD_LONGS * Long.SIZE; bit++) {
+                var table = new AccountTable(HASHER);
+                flipBit(table, table.insert(number, 100, 5, 1), bit);
+                assertThatThrownBy(() -> table.find(number)).isInstanceOf(CorruptDataException.class);
+                assertThatThrownBy(() -> table.findAll(new long[] {number}, new long[1], 0, 1))
+                        .isInstanceOf(CorruptDataException.class);
+            }
+        }
+    }
+
+    @Test
+    void writesAndRehashingKeepAFlippedBitDetectable() {
+        for (int bit = 0; bit < AccountSegment.RECORD_LONGS * Long.SIZE; bit++) {
+            var table = new AccountTable(HASHER);
+            long slot = table.insert(7, 100, 5, 1);
+            flipBit(table, slot, bit);
+            table.addUnhashed(slot, 3, 9);
+            table.setBalance(slot, 50);
+            table.setTerms(slot, 6, 0);
+            assertThatThrownBy(() -> table.find(7)).isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> LongStream.range(8, 100).forEach(number -> table.insert(number, 0, 0, 0)))
+                    .isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    @Test
+    void snapshotsStayExactWhenTheEpochWraps() {
+        var table = new AccountTable(HASHER);
+        LongStream.rangeClosed(1, 3).forEach(number -> table.insert(number, 10, 0, 0));
+        table.markCheckpointed();
+        table.setBalance(table.find(2), 20);
+        var early = new HashMap<Long, Account>();
+        var earlySnapshot = table.startSnapshot(true, false, collectOnce(early));
+        for (int count = 0; count < 2 * AccountTable.MAX_EPOCH; count++) {
+            table.startSnapshot(true, false, (_, _, _, _) -> {}).advance(Integer.MAX_VALUE);
+        }
+        table.setBalance(table.find(3), 30);
+        earlySnapshot.advance(Integer.MAX_VALUE);
+        var changed = new HashMap<Long, Account>();
+        table.startSnapshot(true, true, collectOnce(changed)).advance(Integer.MAX_VALUE);
+        assertThat(early).isEqualTo(Map.of(2L, new Account(20, 0, 0)));
+        assertThat(changed).isEqualTo(Map.of(2L, new Account(20, 0, 0), 3L, new Account(30, 0, 0)));
+    }
+
+    @Test
     void rejectsInvalidArguments() {
         var table = new AccountTable(HASHER);
         long slot = table.insert(1, 0, 0, 0);
@@ -153,6 +202,11 @@ class AccountTableTest {
         assertThatThrownBy(() -> table.insert(-1, 0, 0, 0)).hasMessageContaining("number=-1");
         assertThatThrownBy(() -> table.setTag(slot, 1 << 24)).hasMessageContaining("tag=16777216");
         assertThatThrownBy(() -> table.setTerms(slot, 0, 16)).hasMessageContaining("state=16");
+    }
+
+    private static void flipBit(AccountTable table, long slot, int bit) {
+        long[][] records = FieldSupport.extraction().fieldValue("segmentRecords", long[][].class, table);
+        records[(int) (slot >>> 32)][(int) slot + bit / Long.SIZE] ^= 1L << (bit % Long.SIZE);
     }
 
     private static Account readAccount(AccountTable table, long slot) {
