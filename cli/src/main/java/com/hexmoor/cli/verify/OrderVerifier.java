@@ -10,6 +10,7 @@ import com.hexmoor.protocol.frame.RecordPage;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,30 @@ public final class OrderVerifier {
 
     /** Also continues through the position that laterPosition returns when the replay has reached position. */
     public void verifyThrough(long position, LongSupplier laterPosition, PrintWriter diagnostics) {
+        verifyLog(position, replayThrough -> replayThrough.accept(laterPosition.getAsLong()), diagnostics);
+    }
+
+    /** Also follows the log while each round halves the lag, and then runs onReplayed, before the slow check of the ids. */
+    void verifyThroughCurrent(long position, Runnable onReplayed, PrintWriter diagnostics) {
+        verifyLog(
+                position,
+                replayThrough -> {
+                    long maxLag = (position - startPosition) / 2;
+                    for (long lag = fetchLag(); lag > 0 && lag <= maxLag; lag = fetchLag()) {
+                        replayThrough.accept(lastPosition + lag);
+                        maxLag = lag / 2;
+                    }
+                    onReplayed.run();
+                },
+                diagnostics);
+    }
+
+    private long fetchLag() {
+        return HexmoorClient.await(client.readPosition()) - lastPosition;
+    }
+
+    /** onPositionReached gets a function that continues the replay through a later position. */
+    private void verifyLog(long position, Consumer<LongConsumer> onPositionReached, PrintWriter diagnostics) {
         if (lastPosition != startPosition) {
             throw new IllegalStateException("the verification has ended at lastPosition=" + lastPosition);
         }
@@ -86,7 +111,7 @@ public final class OrderVerifier {
                 replayPage(page);
             };
             readPages(position, onPage, diagnostics);
-            readPages(laterPosition.getAsLong(), onPage, diagnostics);
+            onPositionReached.accept(laterPosition -> readPages(laterPosition, onPage, diagnostics));
             if (checkPipeline != null) {
                 checkPipeline.awaitAllPages();
             }

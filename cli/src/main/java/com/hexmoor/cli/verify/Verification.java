@@ -29,11 +29,12 @@ public record Verification(
         Mismatches mismatches) {
     /** Verifies the cluster at its current position. It may be under load meanwhile. */
     public static Verification verifyCluster(HexmoorClient client, PrintWriter diagnostics) {
-        SerialExecutor executor = SerialExecutor.createWithoutTimes();
-        Mismatches mismatches = new Mismatches();
-        new OrderVerifier(client, 0, executor, mismatches, _ -> {})
-                .verifyThrough(HexmoorClient.await(client.readPosition()), diagnostics);
-        return verifyReplicas(client, 0, executor, List.of(), mismatches, diagnostics);
+        return verifyRange(
+                client,
+                SerialExecutor.createWithoutTimes(),
+                0,
+                HexmoorClient.await(client.readPosition()),
+                diagnostics);
     }
 
     /** Like {@link #verifyCluster}, from the last checkpoint of all ledgers at or before fromPosition. */
@@ -45,9 +46,20 @@ public record Verification(
         }
         SerialExecutor executor = SerialExecutor.createWithoutTimes();
         long startPosition = loadCheckpoints(client, checkpoints, fromPosition, executor);
+        return verifyRange(client, executor, startPosition, position, diagnostics);
+    }
+
+    /** executor has the state at startPosition. */
+    private static Verification verifyRange(
+            HexmoorClient client, SerialExecutor executor, long startPosition, long position, PrintWriter diagnostics) {
         Mismatches mismatches = new Mismatches();
         var order = new OrderVerifier(client, startPosition, executor, mismatches, _ -> {});
-        order.verifyThrough(position, diagnostics);
+        List<ReplicaCheck> replicas = new ArrayList<>();
+        // A replica must undo everything after the compared position.
+        order.verifyThroughCurrent(
+                position,
+                () -> replicas.addAll(new ReplicaVerifier(client, executor, mismatches).verifyReplicas(diagnostics)),
+                diagnostics);
         List<String> assumptions = new ArrayList<>();
         if (startPosition > 0) {
             assumptions.add("the archived accounts at position " + startPosition
@@ -57,7 +69,11 @@ public record Verification(
             assumptions.add(order.getTrustedConflictCount()
                     + " id_conflict results whose id has no earlier use after the checkpoint");
         }
-        return verifyReplicas(client, startPosition, executor, assumptions, mismatches, diagnostics);
+        long accountCount = IntStream.range(0, client.getLedgers().getCodes().size())
+                .mapToLong(ledger -> executor.getLedger(ledger).getAccountCount())
+                .sum();
+        return new Verification(
+                startPosition, executor.getLastPosition(), accountCount, replicas, assumptions, mismatches);
     }
 
     /** Returns the position of the loaded state. A ledger that was added later needs no checkpoint there. */
@@ -90,21 +106,6 @@ public record Verification(
         Reply.Totals totals = HexmoorClient.await(
                 client.sendRequest(new Request.ReadTotals(position, ledger, ""), Reply.Totals.class));
         return totals.ledgers().getFirst().accountCount() == 0;
-    }
-
-    private static Verification verifyReplicas(
-            HexmoorClient client,
-            long startPosition,
-            SerialExecutor executor,
-            List<String> assumptions,
-            Mismatches mismatches,
-            PrintWriter diagnostics) {
-        List<ReplicaCheck> replicas = new ReplicaVerifier(client, executor, mismatches).verifyReplicas(diagnostics);
-        long accountCount = IntStream.range(0, client.getLedgers().getCodes().size())
-                .mapToLong(ledger -> executor.getLedger(ledger).getAccountCount())
-                .sum();
-        return new Verification(
-                startPosition, executor.getLastPosition(), accountCount, replicas, assumptions, mismatches);
     }
 
     public List<ReplicaCheck> getUnreachableReplicas() {

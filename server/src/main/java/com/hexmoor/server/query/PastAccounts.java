@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PastAccounts {
     /** A statement sums this many summaries faster than it reads a checkpoint. */
     private static final int MAX_SUMMED_SEGMENTS = 8;
-    /** Bounds the history that a query of a named node can make it undo, in checkpoint intervals. */
+    /** Bounds the history that a named node undoes on the queue for local snapshots, in checkpoint intervals. */
     private static final int MAX_NAMED_INTERVALS = 16;
 
     private final int ledger;
@@ -45,8 +45,8 @@ final class PastAccounts {
     }
 
     /**
-     * Returns whether query should start at a checkpoint, because that is nearer than the current accounts. A query names a
-     * node to verify that node's own accounts, so it starts at those for much longer.
+     * Returns whether query belongs on the queues for the archive. It then starts at a checkpoint, unless it names a node to
+     * verify that node's own accounts.
      */
     boolean isOld(Query query, long executedPosition) {
         return (executedPosition - query.position()) / (query.namesNode() ? MAX_NAMED_INTERVALS : 1)

@@ -32,11 +32,17 @@ public final class ReplicaQueries {
     /** A statement on a shorter local history does not depend on the archive for a checkpoint to start from. */
     private static final long MAX_SUMMED_BYTES = 1L << 30;
 
+    /** Bounds the history that a query can make a named node undo. */
+    private static final long MAX_NAMED_AGE_POSITIONS = 1L << 28;
+
     private final NodeRuntime runtime;
     private final ReplicaView view;
     private final QueryQueues queues;
     private final SnapshotCache snapshotCache;
     private final SnapshotQueries snapshots;
+    /** For old positions on a named node. It never runs while a checkpoint is read, because they share one memory budget. */
+    private final SnapshotQueries oldSnapshots;
+
     private final SummarySpace summarySpace;
     private final @Nullable PastAccounts pastAccounts;
     private final List<PendingQuery> pendingQueries = new ArrayList<>();
@@ -59,7 +65,8 @@ public final class ReplicaQueries {
         this.queues = queues;
         pastAccounts = PastAccounts.create(runtime, view.getLedger(), archive);
         snapshotCache = new SnapshotCache(runtime, view, queues);
-        snapshots = new SnapshotQueries(view, queues, snapshotCache);
+        snapshots = new SnapshotQueries(view, queues, snapshotCache, () -> queues.snapshotQueue);
+        oldSnapshots = new SnapshotQueries(view, queues, snapshotCache, queues.archiveQueues::chooseQueue);
         summarySpace = new SummarySpace(runtime);
     }
 
@@ -133,6 +140,9 @@ public final class ReplicaQueries {
         if (!checkpointPages.isEmpty()) {
             serveCheckpointPages();
         }
+        if (!isReadingCheckpoint) {
+            oldSnapshots.doWork();
+        }
         snapshots.doWork();
         return snapshotCache.doWork(nowNanos);
     }
@@ -181,10 +191,17 @@ public final class ReplicaQueries {
                         scanner -> new Reply.Position(
                                 Math.min(position, scanner.findPositionAtTime(search.timeMillis()))));
             case Query.Accounts _, Query.Totals _ -> {
-                if (pastAccounts != null && pending.readsArchive) {
-                    answerFromCheckpoint(pending, pastAccounts);
-                } else {
+                if (pastAccounts == null || !pending.readsArchive) {
                     snapshots.add(pending);
+                } else if (!pending.query.namesNode()) {
+                    answerFromCheckpoint(pending, pastAccounts);
+                } else if (view.getExecutedPosition() - position <= MAX_NAMED_AGE_POSITIONS) {
+                    oldSnapshots.add(pending);
+                } else {
+                    pending.fail(
+                            ErrorCode.INVALID_REQUEST,
+                            "position=%d is over %d positions old, so a named node cannot answer for it"
+                                    .formatted(position, MAX_NAMED_AGE_POSITIONS));
                 }
             }
         }
@@ -216,7 +233,7 @@ public final class ReplicaQueries {
 
     private void serveCheckpointPages() {
         checkpointPages.removeIf(pending -> pending.isFinished() || snapshotCache.servePage(pending));
-        if (!isReadingCheckpoint && !checkpointPages.isEmpty()) {
+        if (!isReadingCheckpoint && !oldSnapshots.isBusy() && !checkpointPages.isEmpty()) {
             isReadingCheckpoint = true;
             startCheckpointPass(checkpointPages.remove(), Objects.requireNonNull(pastAccounts), null);
         }

@@ -63,7 +63,7 @@ final class SnapshotCache {
     boolean servePage(PendingQuery pending) {
         for (CachedSnapshot cached : cache) {
             if (pending.query instanceof Query.Accounts query
-                    && (pending.readsArchive || !cached.snapshot.isFromCheckpoint())
+                    && ((pending.readsArchive && !query.namesNode()) || !cached.snapshot.isFromCheckpoint())
                     && cached.snapshot.canAnswer(query)) {
                 long nowNanos = runtime.getNanoTime();
                 cached.expiryNanos = nowNanos + CACHE_NANOS;

@@ -1,12 +1,14 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +26,14 @@ final class SnapshotQueries {
     private final ArrayDeque<PendingQuery> waiting = new ArrayDeque<>();
     private final List<TotalsScan> totalsScans = new ArrayList<>();
     private final SnapshotCache cache;
+    private final Supplier<BackgroundQueue> queueSelector;
     private boolean isBusy;
     private long capturedPosition = NO_CAPTURE;
     private @Nullable LongConsumer onCaptureDecided;
 
-    SnapshotQueries(ReplicaView view, QueryQueues queues, SnapshotCache cache) {
+    SnapshotQueries(
+            ReplicaView view, QueryQueues queues, SnapshotCache cache, Supplier<BackgroundQueue> queueSelector) {
+        this.queueSelector = queueSelector;
         this.cache = cache;
         this.view = view;
         this.queues = queues;
@@ -42,6 +47,10 @@ final class SnapshotQueries {
     /** Returns whether a complete capture waits for decisions, so that another replica may be faster. */
     boolean isWaitingForDecisions() {
         return capturedPosition != NO_CAPTURE;
+    }
+
+    boolean isBusy() {
+        return isBusy;
     }
 
     void doWork() {
@@ -77,7 +86,7 @@ final class SnapshotQueries {
                 collector,
                 captured -> view.getHistory()
                         .scan(
-                                queues.snapshotQueue,
+                                queueSelector.get(),
                                 scanner -> {
                                     var snapshot = new AccountSnapshot(query.position(), collector, earlier);
                                     snapshot.undoOperations(scanner, ledger, captured, collector);
@@ -123,7 +132,7 @@ final class SnapshotQueries {
         }
         view.getHistory()
                 .scan(
-                        queues.snapshotQueue,
+                        queueSelector.get(),
                         scanner -> pending.encodeAnswer(() ->
                                 scan.totals.computeTotals(scanner, pending.query.position(), scan.capturedPosition)),
                         pending::finish,

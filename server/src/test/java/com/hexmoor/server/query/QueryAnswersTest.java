@@ -8,7 +8,6 @@ import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ScopeRange;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.storage.DiskReserve;
@@ -180,7 +179,6 @@ class QueryAnswersTest {
     }
 
     @Test
-    @ExpectedFailure("captures of the named node")
     void aNamedNodeAnswersFromItsOwnAccountsAfterManyCheckpoints() {
         checkNamedNodeCaptures(1000, Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64"));
     }
