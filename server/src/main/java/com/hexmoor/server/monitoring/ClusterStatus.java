@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
@@ -33,7 +35,47 @@ public record ClusterStatus(List<NodeReport> nodes) {
             String ledger,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long position,
             @Nullable String stateHash,
-            long waitingCount) {}
+            long waitingCount) {
+        private boolean contradicts(ReplicaReport other) {
+            return position == other.position
+                    && waitingCount == 0
+                    && other.waitingCount == 0
+                    && ledger.equals(other.ledger)
+                    && !Objects.equals(stateHash, other.stateHash);
+        }
+    }
+
+    /** Reports the replicas that disagree, which includes those that no majority can outvote. */
+    ClusterStatus addHashProblems() {
+        return new ClusterStatus(nodes.stream().map(this::addNodeHashProblems).toList());
+    }
+
+    private NodeReport addNodeHashProblems(NodeReport node) {
+        var problems = new ArrayList<>(node.problems);
+        for (ReplicaReport replica : node.replicas) {
+            List<String> differingIds = nodes.stream()
+                    .filter(other -> other.replicas.stream().anyMatch(replica::contradicts))
+                    .map(NodeReport::id)
+                    .toList();
+            if (!differingIds.isEmpty()) {
+                problems.add(replica.ledger + " has another state hash than " + differingIds + " at position "
+                        + replica.position);
+            }
+        }
+        return new NodeReport(
+                node.id,
+                node.role,
+                node.zone,
+                node.up,
+                node.ready,
+                node.leader,
+                node.position,
+                node.ledgers,
+                node.replicas,
+                problems,
+                node.warnings,
+                node.diskDaysLeft);
+    }
 
     public String toJson() {
         return Mapper.INSTANCE.valueToTree(this).toString();

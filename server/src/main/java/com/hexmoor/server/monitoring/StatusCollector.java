@@ -52,8 +52,9 @@ public final class StatusCollector {
         }
         waitForAnswers(successes, replies.size());
         return new ClusterStatus(IntStream.range(0, nodes.size())
-                .mapToObj(index -> createReport(cluster, nodes.get(index), replies.get(index)))
-                .toList());
+                        .mapToObj(index -> createReport(cluster, nodes.get(index), replies.get(index)))
+                        .toList())
+                .addHashProblems();
     }
 
     /** Returns once all requests have ended, or after a silence that is long compared with the answers so far. */

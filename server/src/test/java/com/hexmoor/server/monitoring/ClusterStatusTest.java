@@ -1,0 +1,44 @@
+package com.hexmoor.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    @Test
+    void onlyDifferentHashesOfOneDecidedStateAreProblems() {
+        var status = new ClusterStatus(List.of(
+                createNode("first", "USD", 7, "aa", 0),
+                createNode("second", "USD", 7, "bb", 0),
+                createNode("waiting", "USD", 7, "cc", 1),
+                createNode("ahead", "USD", 8, "dd", 0),
+                createNode("other", "EUR", 7, "ee", 0)));
+        assertThat(status.addHashProblems().nodes())
+                .extracting(ClusterStatus.NodeReport::problems)
+                .containsExactly(
+                        List.of("USD has another state hash than [second] at position 7"),
+                        List.of("USD has another state hash than [first] at position 7"),
+                        List.of(),
+                        List.of(),
+                        List.of());
+    }
+
+    private static ClusterStatus.NodeReport createNode(
+            String id, String ledger, long position, String stateHash, long waitingCount) {
+        var replica = new ClusterStatus.ReplicaReport(ledger, position, stateHash, waitingCount);
+        return new ClusterStatus.NodeReport(
+                id,
+                "ledger",
+                0,
+                true,
+                true,
+                false,
+                position,
+                List.of(ledger),
+                List.of(replica),
+                List.of(),
+                List.of(),
+                null);
+    }
+}
