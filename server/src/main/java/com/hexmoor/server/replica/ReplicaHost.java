@@ -5,12 +5,15 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.backup.RestoreLoader;
 import com.hexmoor.server.replica.input.ParallelInputs;
+import com.hexmoor.server.replica.recovery.CopyConfirmation;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.Generation;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
+import com.hexmoor.server.replica.recovery.OutcomeConflicts;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.RebuildWatchdog;
+import com.hexmoor.server.replica.recovery.ReopenBackoff;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.replica.recovery.ReplicaPart;
 import com.hexmoor.server.replica.recovery.SiblingStatus;
@@ -21,6 +24,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.OutcomeConflictException;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
@@ -36,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one ledger's replica running on this node, and rebuilds it from its siblings if it fails a check. */
 final class ReplicaHost {
     private static final ReplicaReport LOADING_REPORT = new ReplicaReport(0, false, false, List.of(), List.of());
+    private static final long MIN_CONFLICT_DELAY_NANOS = 500_000_000;
+    private static final String OUTVOTED_CAUSE = "its outcomes conflict with those of two other replicas";
 
     final int ledger;
     final FeedClient feed;
@@ -48,7 +54,10 @@ final class ReplicaHost {
     private final String code;
     private final ReplicaDirectory directory;
     private final SnapshotClient snapshots;
-    /** Null while its checkpoint loads, and after its deletion. */
+    private final CopyConfirmation confirmation;
+    private final OutcomeConflicts conflicts;
+    private final ReopenBackoff backoff = new ReopenBackoff();
+    /** Null during the backoff, while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
 
     private DurabilityTarget durabilityTarget;
@@ -71,6 +80,8 @@ final class ReplicaHost {
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
         snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
         watchdog = new RebuildWatchdog(runtime, ledger);
+        confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
+        conflicts = new OutcomeConflicts(runtime, ledger, services.peers());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
         }
@@ -135,9 +146,14 @@ final class ReplicaHost {
     long doWork(long nowNanos, @Nullable RelayConnection preferredRelay, boolean diskLow, boolean diskFull) {
         Replica current = replica;
         if (current == null) {
-            return Long.MAX_VALUE;
+            return backoff.isScheduled() ? advanceBackoff(nowNanos) : Long.MAX_VALUE;
         }
         try {
+            conflicts.onDecided(current.getDecidedPosition());
+            if (conflicts.isOutvoted(nowNanos)) {
+                throw new CorruptDataException(OUTVOTED_CAUSE);
+            }
+            confirmation.doWork(nowNanos);
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
             long deadline = current.doWork(nowNanos, diskFull);
@@ -168,10 +184,25 @@ final class ReplicaHost {
         }
     }
 
+    private long advanceBackoff(long nowNanos) {
+        if (conflicts.isOutvoted(nowNanos)) {
+            startRebuild(new CorruptDataException(OUTVOTED_CAUSE));
+        }
+        if (backoff.pollOpening(nowNanos)) {
+            openReplica();
+            return Long.MAX_VALUE;
+        }
+        return Math.min(backoff.getDeadlineNanos(), conflicts.pollSiblings(nowNanos));
+    }
+
     /** Handles a message of type whose ledger has been read. */
     void onMessage(Link link, int type, ByteReader message, long nowNanos) {
+        if (replica == null && type == MessageType.OUTCOMES) {
+            conflicts.onOutcomes(link.getPeer(), message, nowNanos);
+        }
         run(current -> {
             switch (type) {
+                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
                 case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
                 case MessageType.OUTCOMES -> current.repair.onOutcomes(message, nowNanos);
                 case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
@@ -199,7 +230,8 @@ final class ReplicaHost {
     }
 
     private void onFetchPosition(Link link) {
-        var status = new SiblingStatus(isReady(), getHistoryBytes(), createReport(true));
+        var status =
+                new SiblingStatus(isReady(), getHistoryBytes(), getReplica().createReport(countsTowardMajority()));
         MessageFragments.sendMessage(
                 link,
                 status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
@@ -211,6 +243,12 @@ final class ReplicaHost {
         watchdog.onSiblingStatus(link.getPeer(), status);
         if (status.isReady()) {
             cleanup.onSiblingReady(link.getPeer());
+        }
+        if (confirmation.isPending()) {
+            confirmation.compareHashes(
+                    link.getPeer(),
+                    status.report().hashes(),
+                    getReplica().engine.collectHashes());
         }
     }
 
@@ -224,7 +262,15 @@ final class ReplicaHost {
     }
 
     ReplicaReport createReport(boolean hasDiskSpace) {
-        return replica == null ? LOADING_REPORT : replica.createReport(hasDiskSpace && isDurable());
+        if (replica == null) {
+            return LOADING_REPORT;
+        }
+        ReplicaReport report = replica.createReport(hasDiskSpace && countsTowardMajority());
+        return confirmation.isPending() ? report.omitHashes() : report;
+    }
+
+    private boolean countsTowardMajority() {
+        return isDurable() && conflicts.getUnresolved() == null;
     }
 
     /** Returns whether a sibling's disk may now be replaced. */
@@ -237,7 +283,7 @@ final class ReplicaHost {
     }
 
     private boolean isServing() {
-        return isDurable() && feed.isCaughtUp(getExecutedPosition());
+        return countsTowardMajority() && feed.isCaughtUp(getExecutedPosition());
     }
 
     NodeStatus.Replica getStatus() {
@@ -266,6 +312,11 @@ final class ReplicaHost {
     }
 
     void addProblems(List<String> problems, long nowNanos) {
+        OutcomeConflictException conflict = conflicts.getUnresolved();
+        if (conflict != null) {
+            problems.add(code + " waits for two replicas to agree on an outcome: " + conflict.getMessage());
+            return;
+        }
         if (replica == null) {
             problems.add(code + " is loading its checkpoint");
             return;
@@ -343,6 +394,7 @@ final class ReplicaHost {
                             try {
                                 if (!isDeleted) {
                                     replica = open.apply(result.get());
+                                    confirmation.onReplicaOpened();
                                     runtime.log(
                                             Level.INFO,
                                             "replica_opened",
@@ -419,17 +471,26 @@ final class ReplicaHost {
                 });
     }
 
+    /** A conflict with a received outcome only reloads the files, because the sender may be the diverged one. */
     private void rebuild(CorruptDataException cause) {
+        boolean isOwnHistory = getReplica().isRecovering();
         closeReplica();
-        startRebuild(cause);
+        if (cause instanceof OutcomeConflictException conflict && !isOwnHistory) {
+            runtime.log(Level.ERROR, "outcome_conflict", "ledger", code, "cause", String.valueOf(cause.getMessage()));
+            conflicts.onConflict(conflict);
+            backoff.scheduleOpening(runtime.getNanoTime(), MIN_CONFLICT_DELAY_NANOS);
+        } else {
+            startRebuild(cause);
+        }
     }
 
     private void startRebuild(CorruptDataException cause) {
         reportRebuild(String.valueOf(cause.getMessage()));
         hasReachedTarget = false;
         durabilityTarget = new DurabilityTarget(runtime);
+        conflicts.clearConflicts();
         directory.startGeneration();
-        openReplica();
+        backoff.scheduleOpening(runtime.getNanoTime(), 0);
     }
 
     private void reportRebuild(String cause) {

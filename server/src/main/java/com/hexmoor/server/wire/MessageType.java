@@ -78,6 +78,9 @@ public final class MessageType {
     /** Reply to FETCH_POSITION: varint ledger, boolean isReady, varint history size, a {@link ReplicaReport}. */
     public static final int POSITION = 68;
 
+    /** Replica to sibling, from protocol version 3: varint ledger, then the nodes that contradict an outcome of the receiver. */
+    public static final int OUTCOME_CONFLICT = 69;
+
     /** Gateway to ledger node: varint ledger, varint request id, then a query. */
     public static final int QUERY = 70;
 

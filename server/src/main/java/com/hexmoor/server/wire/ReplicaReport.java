@@ -43,7 +43,23 @@ public record ReplicaReport(
     }
 
     /** A hash that every replica of the ledger has at position. */
-    public record Hash(long position, Scope scope, long value) {}
+    public record Hash(long position, Scope scope, long value) {
+        public boolean contradicts(Hash other) {
+            return position == other.position && scope == other.scope && value != other.value;
+        }
+    }
+
+    public ReplicaReport omitHashes() {
+        return new ReplicaReport(
+                executedPosition,
+                serving,
+                saturated,
+                saturatedAccounts,
+                List.of(),
+                coldCheckDelayMillis,
+                freeAccountCount,
+                ids);
+    }
 
     /** Omits the saturated accounts that could exceed maxAccountBytes. */
     @SuppressWarnings("EnumOrdinal") // Scope documents it as the encoding.

@@ -9,7 +9,7 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
-import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.OutcomeConflictException;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 
@@ -50,8 +50,8 @@ public final class Decider {
                 : Outcome.isDuplicate(known)
                         || Decision.excludesOutcome(
                                 failure, hasSettledRead(plan, operation, Rank.findFailedRank(known)), known)) {
-            throw new CorruptDataException("position=%d has outcome=%d in a history, but failure=%d here"
-                    .formatted(plan.getPosition(operation), known, failure));
+            throw new OutcomeConflictException(
+                    plan.getPosition(operation), known, "in a history, but failure=" + failure + " here");
         }
         return known;
     }
@@ -133,8 +133,8 @@ public final class Decider {
     void decideRepeat(Plan plan, int operation) {
         long position = plan.getPosition(operation);
         if (Outcome.isFirstUse(plan.getKnownOutcome(operation))) {
-            throw new CorruptDataException("position=%d has outcome=%d in a history, but reuses an id here"
-                    .formatted(position, plan.getKnownOutcome(operation)));
+            throw new OutcomeConflictException(
+                    position, plan.getKnownOutcome(operation), "in a history, but reuses an id here");
         }
         history.read(plan.originalPositions[operation], record);
         if (plan.hasSameContent[operation]) {

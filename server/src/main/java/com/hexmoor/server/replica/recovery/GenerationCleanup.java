@@ -1,10 +1,8 @@
 package com.hexmoor.server.replica.recovery;
 
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.wire.MessageType;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -48,9 +46,7 @@ public final class GenerationCleanup {
         if (isDiskLow && nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
             readySiblings.clear();
-            var request = new ByteWriter().writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
-            SiblingPositions.findSiblings(runtime, ledger)
-                    .forEach(sibling -> peers.getLink(sibling.index()).send(request));
+            SiblingPositions.requestStatuses(runtime, ledger, peers);
         }
         if (isDurable || (isDiskLow && readySiblings.size() >= MIN_READY_SIBLINGS)) {
             queue.execute(directory.takeDeletionTask(), () -> {});

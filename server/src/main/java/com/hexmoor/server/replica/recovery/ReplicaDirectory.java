@@ -90,6 +90,21 @@ public final class ReplicaDirectory {
         return new Generation(root, generation + 1);
     }
 
+    /** Records durably that the next generation is a copy of sourceNode's state; see {@link CopyConfirmation}. */
+    public void markUnconfirmedCopy(int sourceNode) {
+        disk.open(root + "/" + getSourcePrefix(generation + 1) + sourceNode).close();
+        disk.syncDirectory(root);
+    }
+
+    /** Returns the index of the node from which the current generation was copied, until {@link #confirmCopy}. */
+    OptionalInt findUnconfirmedSource() {
+        return listSuffixes(getSourcePrefix(generation)).findFirst();
+    }
+
+    void confirmCopy() {
+        deleteSourceMarker(generation);
+    }
+
     /** Returns the earlier generation with the longest history, if that ends after position. */
     public Optional<Generation> findFallback(long position) {
         return findLongest(listKeptGenerations())
@@ -168,6 +183,18 @@ public final class ReplicaDirectory {
         disk.syncDirectory(root);
     }
 
+    private static String getSourcePrefix(int copiedGeneration) {
+        return "unconfirmed-" + copiedGeneration + "-from-";
+    }
+
+    private void deleteSourceMarker(int copiedGeneration) {
+        String prefix = getSourcePrefix(copiedGeneration);
+        listSuffixes(prefix).forEach(sourceNode -> {
+            disk.delete(root + "/" + prefix + sourceNode);
+            disk.syncDirectory(root);
+        });
+    }
+
     private void deleteFiles(int deleted) {
         for (ReplicaPart part : ReplicaPart.values()) {
             String directory = getDirectory(part, deleted);
@@ -177,6 +204,7 @@ public final class ReplicaDirectory {
                 disk.syncDirectory(directory);
             }
         }
+        deleteSourceMarker(deleted);
     }
 
     private List<Integer> listKeptGenerations() {
@@ -196,9 +224,13 @@ public final class ReplicaDirectory {
     }
 
     private IntStream listMarkers() {
+        return listSuffixes(MARKER_PREFIX);
+    }
+
+    private IntStream listSuffixes(String prefix) {
         return disk.list(root).stream()
-                .filter(name -> name.startsWith(MARKER_PREFIX))
-                .mapToInt(name -> Integer.parseInt(name.substring(MARKER_PREFIX.length())));
+                .filter(name -> name.startsWith(prefix))
+                .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())));
     }
 
     private IntStream listHistories() {

@@ -44,6 +44,13 @@ public final class SiblingPositions {
                 .toList();
     }
 
+    /** Asks every sibling once for its {@link SiblingStatus}, also outside a catch-up. */
+    static void requestStatuses(NodeRuntime runtime, int ledger, PeerLinks peers) {
+        var request = new ByteWriter().writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
+        findSiblings(runtime, ledger)
+                .forEach(sibling -> peers.getLink(sibling.index()).send(request));
+    }
+
     /** Sends the requests that are due, and returns when the next ones are. */
     long pollSiblings(long nowNanos) {
         if (nowNanos >= nextPollNanos) {

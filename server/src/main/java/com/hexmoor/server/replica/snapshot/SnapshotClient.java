@@ -57,6 +57,7 @@ public final class SnapshotClient {
     private long requestNanos;
     private long suspensionEndNanos;
     private int primaryNode;
+    private boolean isFromSibling;
     private long positionAtRequest = -1;
     /** Whether the catch-up made no progress between the last two requests, as when it needs an archive that is down. */
     private boolean isCatchUpStalled;
@@ -111,6 +112,7 @@ public final class SnapshotClient {
                 && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
             primaryNode = link.getPeer();
             startDownload(source.manifest, source, catchUp);
+            isFromSibling = true;
         }
     }
 
@@ -134,6 +136,7 @@ public final class SnapshotClient {
                 "bytes",
                 manifest.getFileBytes());
         suspensionEndNanos = catchUp.getPosition() == 0 ? Long.MAX_VALUE : runtime.getNanoTime() + MAX_SUSPENSION_NANOS;
+        isFromSibling = false;
         download = new SnapshotDownload(
                 runtime, directory.clearNextGeneration(), manifest, primary, catchUp.getWindowBytes());
         return download;
@@ -194,6 +197,9 @@ public final class SnapshotClient {
             closeSessions();
             current.close();
             download = null;
+            if (isFromSibling) {
+                directory.markUnconfirmedCopy(primaryNode);
+            }
             return true;
         }
         positionAtRequest = -1;
@@ -233,16 +239,12 @@ public final class SnapshotClient {
         return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
     }
 
-    /** A copy of a diverged replica would outvote a correct one, whereas executing the history checks it. */
+    /** A copy of a diverged replica has its accounts, whereas executing the history recomputes them. */
     private boolean hasDisagreement() {
         List<ReplicaReport.Hash> hashes = statuses.values().stream()
                 .flatMap(status -> status.report().hashes().stream())
                 .toList();
-        return hashes.stream()
-                .anyMatch(first -> hashes.stream()
-                        .anyMatch(second -> first.position() == second.position()
-                                && first.scope() == second.scope()
-                                && first.value() != second.value()));
+        return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
     }
 
     private ByteWriter startMessage(int type) {

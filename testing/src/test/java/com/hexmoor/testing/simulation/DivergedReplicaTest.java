@@ -1,0 +1,249 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Test;
+
+/** One USD replica's balance of an account changes in its memory. */
+class DivergedReplicaTest {
+    private static final long ACCOUNT = 4_000_000;
+    private static final long BALANCE = 100;
+    private static final long ERROR_AMOUNT = 1 << 20;
+    private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+    private static final String OVERDRAFT_PROMISE = "an overdraft is rejected";
+    private static final Transfer PAYMENT = Transfer.of(TransferId.of(9_000_002), "USD", PAYER, PAYEE, 1);
+    private static final Transfer OVERDRAFT = Transfer.of(TransferId.of(9_000_001), "USD", ACCOUNT, PAYEE, 500);
+    private static final Transfer FX_OVERDRAFT = Transfer.of(
+            TransferId.of(9_000_001),
+            new Leg("USD", ACCOUNT, -500),
+            new Leg("USD", PAYEE, 500),
+            new Leg("EUR", PAYER, -500),
+            new Leg("EUR", PAYEE, 500));
+
+    private final DamageCluster cluster =
+            new DamageCluster(Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64"));
+    private final SimulatedMachine diverged = cluster.replicas.getFirst();
+    private final List<SimulatedMachine> healthy = cluster.replicas.subList(1, 3);
+
+    DivergedReplicaTest() {
+        executeOperation(new AccountOpening("USD", ACCOUNT, BALANCE, 0));
+        cluster.commitTransfers("USD", 2000);
+    }
+
+    @Test
+    void flippedBitDecidesNoOutcome() {
+        flipBalanceBit();
+        healthy.forEach(SimulatedMachine::pause);
+        Call call = submitOperation(FX_OVERDRAFT);
+        cluster.runFor(1);
+        healthy.forEach(SimulatedMachine::resume);
+        cluster.started.requireFinished(30 * SECOND);
+        assertThat(call.getLastResult().code()).as(OVERDRAFT_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        requireOnlyDivergedRebuilds();
+        cluster.auditCluster();
+    }
+
+    @Test
+    void flippedBitAnswersNoRead() {
+        flipBalanceBit();
+        healthy.forEach(SimulatedMachine::pause);
+        cluster.started
+                .workload
+                .getAdmin()
+                .sendRequest(
+                        new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, ACCOUNT))), _ -> {});
+        cluster.runFor(1);
+        healthy.forEach(SimulatedMachine::resume);
+        cluster.runFor(5);
+        cluster.auditCluster();
+        assertThat(cluster.findEvents(diverged, "replica_rebuilding"))
+                .singleElement()
+                .asString()
+                .contains("checksum in memory");
+    }
+
+    @Test
+    void replicasThatReceiveAWrongOutcomeOutvoteItsSender() {
+        executeOnDivergedReplica(OVERDRAFT);
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        requireOnlyDivergedRebuilds();
+        requireCorrectBalances();
+    }
+
+    @Test
+    void oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns() {
+        executeOnDivergedReplica(OVERDRAFT);
+        healthy.getFirst().start(NodeFactory::createNode);
+        cluster.runFor(30);
+        assertThat(cluster.replicas).noneMatch(this::hasRebuilt);
+        assertThat(cluster.findEvents(healthy.getFirst(), "outcome_conflict")).hasSizeBetween(2, 10);
+        assertThat(healthy.getFirst().getStatus().ready()).isFalse();
+        assertThat(healthy.getFirst().getStatus().problems())
+                .anyMatch(problem -> problem.contains("agree on an outcome"));
+
+        healthy.getLast().start(NodeFactory::createNode);
+        requireOnlyDivergedRebuilds();
+        requireCorrectBalances();
+    }
+
+    @Test
+    void divergedReplicaThatReceivesTheRightOutcomeRebuilds() {
+        executeOnDivergedReplica(PAYMENT);
+        diverged.crash();
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.runFor(5);
+        executeOperation(OVERDRAFT);
+        cluster.commitTransfers("EUR", 2000);
+        diverged.start(NodeFactory::createNode);
+        requireOnlyDivergedRebuilds();
+        assertThat(cluster.findEvents(diverged, "outcome_conflict")).isNotEmpty();
+        cluster.auditCluster();
+    }
+
+    @Test
+    void wrongOutcomeOnAnotherLedgerDestroysNoCorrectState() {
+        executeOnDivergedReplica(FX_OVERDRAFT);
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        requireOnlyDivergedRebuilds();
+    }
+
+    @Test
+    @ExpectedFailure(OVERDRAFT_PROMISE)
+    void divergedSurvivorCommitsNoOverdraft() {
+        assertThat(executeOnDivergedReplica(FX_OVERDRAFT).getLastResult().isCommitted())
+                .as(OVERDRAFT_PROMISE)
+                .isFalse();
+    }
+
+    @Test
+    void copyOfADivergedReplicaDoesNotOutvoteACorrectOne() {
+        executeOnDivergedReplica(PAYMENT);
+        SimulatedMachine copy = healthy.getLast();
+        cluster.restartWithEmptyDisk(copy);
+        cluster.waitUntilReady(copy);
+        cluster.restartMachine(copy, SimulatedDisk::losePower);
+        cluster.waitUntilReady(copy);
+        assertThat(getBalance(copy)).isEqualTo(BALANCE + ERROR_AMOUNT);
+
+        healthy.getFirst().start(NodeFactory::createNode);
+        cluster.runFor(30);
+        assertThat(hasRebuilt(healthy.getFirst())).isFalse();
+        requireCorrectBalances();
+    }
+
+    @Test
+    void confirmedCopyOutvotesItsSourceAfterALaterDivergence() {
+        healthy.getFirst().crash();
+        cluster.restartWithEmptyDisk(healthy.getLast());
+        cluster.waitUntilReady(healthy.getLast());
+        healthy.getFirst().start(NodeFactory::createNode);
+        cluster.runFor(5);
+        assertThat(cluster.findEvents(healthy.getLast(), "snapshot_confirmed")).hasSize(1);
+        alterAccountTable();
+        requireOnlyDivergedRebuilds();
+        requireCorrectBalances();
+    }
+
+    @Test
+    void namedNodeAnswersFromItsOwnAccountsAtAnOldPosition() {
+        executeOnDivergedReplica(PAYMENT);
+        assertThat(readOldBalance(""))
+                .as("the balance from the archive's checkpoint")
+                .isEqualTo(BALANCE);
+        assertThat(readOldBalance(diverged.getConfig().id())).isEqualTo(BALANCE + ERROR_AMOUNT);
+    }
+
+    private long readOldBalance(String nodeId) {
+        var page = (Reply.Accounts) new FinalAudit(cluster.context, cluster.started.workload.getAdmin())
+                .sendRequests(List.of(new Request.ListAccounts(1000, 0, ACCOUNT, 1, nodeId)))
+                .getFirst();
+        return page.accounts().getFirst().balance();
+    }
+
+    /** The other replicas stop just before the transfer is sequenced. It then leaves the relays' windows. */
+    private Call executeOnDivergedReplica(Transfer transfer) {
+        healthy.forEach(SimulatedMachine::pause);
+        long position = diverged.getStatus().position();
+        // The relays still have the others' hashes at the current position.
+        executeOperation(Transfer.of(TransferId.of(9_000_003), "EUR", PAYER, PAYEE, 1));
+        cluster.waitUntil("the replica has advanced", () -> diverged.getStatus().position() > position);
+        alterAccountTable();
+        Call call = executeOperation(transfer);
+        healthy.forEach(SimulatedMachine::crash);
+        cluster.commitTransfers("EUR", 2000);
+        return call;
+    }
+
+    /** Keeps every checksum and hash consistent, as a defect in the execution would. */
+    private void alterAccountTable() {
+        AccountTable table = getAccountTable(diverged);
+        table.addToBalance(table.find(ACCOUNT), ERROR_AMOUNT);
+    }
+
+    private void flipBalanceBit() {
+        AccountTable table = getAccountTable(diverged);
+        long slot = table.find(ACCOUNT);
+        long[][] records = FieldSupport.extraction().fieldValue("segmentRecords", long[][].class, table);
+        records[(int) (slot >>> 32)][(int) slot + 1] ^= ERROR_AMOUNT;
+        assertThat(table.getBalance(slot)).isEqualTo(BALANCE + ERROR_AMOUNT);
+    }
+
+    private void requireOnlyDivergedRebuilds() {
+        cluster.runFor(30);
+        assertThat(healthy).as("the correct replicas keep their state").noneMatch(this::hasRebuilt);
+        // Each of the three relays may report the same hash.
+        assertThat(cluster.findEvents(diverged, "replica_rebuilding")).hasSizeBetween(1, 3);
+    }
+
+    private void requireCorrectBalances() {
+        cluster.replicas.forEach(cluster::waitUntilReady);
+        assertThat(cluster.replicas.stream().map(DivergedReplicaTest::getBalance))
+                .containsOnly(BALANCE);
+    }
+
+    private boolean hasRebuilt(SimulatedMachine machine) {
+        return !cluster.findEvents(machine, "replica_rebuilding").isEmpty();
+    }
+
+    private Call executeOperation(LedgerOperation operation) {
+        Call call = submitOperation(operation);
+        cluster.started.requireFinished(10 * SECOND);
+        return call;
+    }
+
+    private Call submitOperation(LedgerOperation operation) {
+        Workload workload = cluster.started.workload;
+        return workload.submitOperations(workload.getAdmin(), List.of(operation))
+                .getFirst();
+    }
+
+    private static long getBalance(SimulatedMachine machine) {
+        AccountTable table = getAccountTable(machine);
+        return table.getBalance(table.find(ACCOUNT));
+    }
+
+    private static AccountTable getAccountTable(SimulatedMachine machine) {
+        FieldSupport fields = FieldSupport.extraction();
+        List<?> hosts = fields.fieldValue("membership.node.hosts", List.class, machine.getRunningProcess());
+        return fields.fieldValue("replica.engine.accounts.table", AccountTable.class, hosts.getFirst());
+    }
+}
