@@ -352,12 +352,11 @@ public final class History {
 
     /** Reads a whole copy of a snapshot file, and throws {@link CorruptDataException} if it is damaged. It blocks. */
     public static void verifySnapshotFile(DiskFile file, String path, boolean isCanonical) {
-        // Readers tolerate damage in these two kinds of file.
-        if (!path.endsWith(SegmentCatalog.FILE_NAME) && !path.endsWith(HistoryFormat.MARKS_SUFFIX)) {
-            HistoryFormat.verifyBlocks(file, path);
-        }
         if (isCanonical) {
-            SegmentFooter.read(file, path).requireDecided(path);
+            Segment.verifyCopy(file, path).requireDecided(path);
+        } else if (!path.endsWith(SegmentCatalog.FILE_NAME) && !path.endsWith(HistoryFormat.MARKS_SUFFIX)) {
+            // Readers tolerate damage in those two kinds of file.
+            HistoryFormat.verifyBlocks(file, path);
         }
     }
 
