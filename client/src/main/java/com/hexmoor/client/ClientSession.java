@@ -7,6 +7,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.ReplyFrame;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.ResultFrame;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.Welcome;
@@ -22,9 +23,6 @@ import java.util.function.LongSupplier;
  * It does no I/O, and one thread calls all its mutators.
  */
 final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handler {
-    /** How long a gateway that answers pings may complete nothing while operations wait. Scans may take longer. */
-    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     /** How long a round's resends may wait for their refusals before a stalled gateway is left with them in flight. */
     private static final long RESEND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -43,6 +41,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private final boolean retryRefusals;
     private final RetrySchedule connectSchedule;
     private final RetryRounds rounds = new RetryRounds();
+    private final StallDetector stalls = new StallDetector();
 
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
 
@@ -52,7 +51,6 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     private volatile long highestPosition;
     private long nowNanos;
     private long connectedNanos;
-    private long progressNanos;
     private long resendDeadlineNanos;
     private Refusal latestRefusal = PendingCalls.NO_ANSWER;
     private boolean isSequencerUnreachable;
@@ -101,8 +99,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     void addBatch(PendingBatch batch) {
         nowNanos = clock.getAsLong();
+        disconnectIfIdleAndStalled();
         if (!calls.hasBatches()) {
-            progressNanos = nowNanos;
+            stalls.operations.startWait(nowNanos);
             // Fences can outlive the operations that they were for.
             startRound(true);
             rounds.resetBackoff();
@@ -115,6 +114,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     void addRequest(PendingRequest request) {
         nowNanos = clock.getAsLong();
+        disconnectIfIdleAndStalled();
+        if (!(request.request instanceof Request.ReadBalances && calls.hasBalanceReads())) {
+            stalls.getProgress(request.request).startWait(nowNanos);
+        }
         calls.addCall(request);
         if (connector.isConnected()) {
             queue.addCall(request);
@@ -160,7 +163,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         scope = List.copyOf(welcome.scope());
         connectedNanos = nowNanos;
         resendDeadlineNanos = nowNanos;
-        progressNanos = nowNanos;
+        stalls.onConnected(nowNanos);
         isSequencerUnreachable = false;
         isGatewayStopping = false;
         onWelcome(welcome);
@@ -244,7 +247,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         PendingBatch batch = calls.findBatch(operationNumber >>> PendingBatch.INDEX_BITS);
         int index = batch == null ? -1 : batch.findInFlight(operationNumber);
         if (batch != null && index >= 0) {
-            recordProgress(position);
+            recordProgress(stalls.operations, position);
             isSequencerUnreachable = false;
             if (batch.wasRefused(index)) {
                 rounds.resetBackoff();
@@ -261,7 +264,10 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         boolean isRetried = false;
         if (batch != null && index >= 0) {
             isRetried = batch.handleRefusal(
-                    index, recordRefusal(code, message), retryRefusals || isGatewayStopping, nowNanos);
+                    index,
+                    recordRefusal(stalls.operations, code, message),
+                    retryRefusals || isGatewayStopping,
+                    nowNanos);
             calls.settleBatch(batch);
         }
         // The gateway has set a fence even if this operation is not retried.
@@ -277,7 +283,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         }
         request.isInFlight = false;
         if (frame.reply() instanceof Reply.Failure failure) {
-            Refusal refusal = recordRefusal(failure.code(), failure.message());
+            Refusal refusal = recordRefusal(stalls.getProgress(request.request), failure.code(), failure.message());
             request.latestRefusal = refusal;
             boolean canRetry = (retryRefusals || isGatewayStopping)
                     && request.isIdempotent()
@@ -288,22 +294,24 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
                 calls.failRequest(request, refusal);
             }
         } else {
-            recordProgress(ReplyMapper.getPosition(frame.reply()));
+            recordProgress(stalls.getProgress(request.request), ReplyMapper.getPosition(frame.reply()));
             calls.completeRequest(request, frame.reply());
         }
     }
 
-    private void recordProgress(long position) {
-        progressNanos = nowNanos;
+    private void recordProgress(StallDetector.Progress progress, long position) {
+        progress.recordSuccess(nowNanos);
         if (position > highestPosition) {
             highestPosition = position;
         }
     }
 
-    private Refusal recordRefusal(ErrorCode code, String message) {
+    private Refusal recordRefusal(StallDetector.Progress progress, ErrorCode code, String message) {
         isSequencerUnreachable |= code == ErrorCode.SEQUENCER_UNAVAILABLE;
         if (!code.isRetryable()) {
-            progressNanos = nowNanos;
+            progress.recordSuccess(nowNanos);
+        } else {
+            progress.recordFailure(nowNanos);
         }
         ResultCode resultCode = ResultCode.fromError(code);
         if (latestRefusal.code() != resultCode || !latestRefusal.message().equals(message)) {
@@ -325,10 +333,18 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             connector.disconnect("it is shutting down");
         } else if (isSequencerUnreachable && nowNanos - connectedNanos >= MIN_CONNECTION_NANOS) {
             connector.disconnect("it reaches no sequencer");
-        } else if (calls.hasBatches()
-                && nowNanos - progressNanos >= STALL_NANOS
-                && nowNanos - resendDeadlineNanos >= 0) {
+        } else if (stalls.isStalled(nowNanos, calls)
+                && nowNanos - resendDeadlineNanos >= 0
+                // While a ledger is lost every gateway seems stalled, and a long query would restart without end.
+                && !calls.hasRestartedQuery()) {
             connector.abandonGateway("it completes no operation");
+        }
+    }
+
+    /** Calls that are refused at once complete before any tick. */
+    private void disconnectIfIdleAndStalled() {
+        if (calls.isEmpty()) {
+            disconnectIfStalled();
         }
     }
 

@@ -37,6 +37,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
     private final Owner owner;
     private @Nullable Welcome welcome;
     private boolean isClosed;
+    private boolean hasPartialFrame;
     private int silentTicks;
     private long sentProbeId = PROBE_ID_BASE;
     private long repliedProbeId = PROBE_ID_BASE;
@@ -65,6 +66,11 @@ final class GatewayConnection implements GatewayTransport.Listener {
 
     int getSilentTicks() {
         return silentTicks;
+    }
+
+    /** Returns whether a frame is arriving, behind which a probe's reply waits. */
+    boolean isReceivingFrame() {
+        return hasPartialFrame && silentTicks < GatewayConnector.PING_TICKS;
     }
 
     /** Returns how long the latest probe took, or has taken so far together with the failed ones before it. */
@@ -128,6 +134,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
             return;
         }
         silentTicks = 0;
+        hasPartialFrame = false;
         try {
             int type = frame.readByte();
             if (type == FrameType.GOODBYE) {
@@ -145,6 +152,12 @@ final class GatewayConnection implements GatewayTransport.Listener {
         } catch (MalformedDataException e) {
             onClosed("malformed frame: " + e.getMessage());
         }
+    }
+
+    @Override
+    public void onBytesReceived() {
+        hasPartialFrame = true;
+        silentTicks = 0;
     }
 
     @Override

@@ -238,7 +238,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     /** Like a failover, this resends every unanswered call in order before any new one. */
     private void moveTo(GatewayConnection replacement) {
-        if (!handler.canResendCalls()) {
+        if (!handler.canResendCalls() || (current != null && current.isReceivingFrame())) {
             replacement.close();
             return;
         }

@@ -32,6 +32,9 @@ public interface GatewayTransport {
     interface Listener {
         void onFrame(ByteReader frame);
 
+        /** Bytes have arrived, which need not complete a frame. */
+        default void onBytesReceived() {}
+
         void onClosed(String reason);
     }
 }

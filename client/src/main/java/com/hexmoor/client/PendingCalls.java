@@ -2,6 +2,7 @@ package com.hexmoor.client;
 
 import com.hexmoor.client.PendingBatch.Refusal;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.ResultCode;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,7 @@ final class PendingCalls {
     private final NavigableSet<PendingCall> callsByDeadline = new TreeSet<>(PendingCalls::compareDeadlines);
     private final List<PendingBatch> compactableBatches = new ArrayList<>();
     private long lastId;
+    private int balanceReadCount;
     private long completedBytes;
 
     // Results arrive in runs of one batch, so most need no map lookup.
@@ -47,13 +49,24 @@ final class PendingCalls {
         return !batches.isEmpty();
     }
 
+    boolean hasBalanceReads() {
+        return balanceReadCount > 0;
+    }
+
+    boolean hasRestartedQuery() {
+        return requests.values().stream()
+                .anyMatch(request ->
+                        request.isInFlight && request.wasAbandoned && StallDetector.isQuery(request.request));
+    }
+
     void addCall(PendingCall call) {
         call.id = ++lastId;
         callsByDeadline.add(call);
         if (call instanceof PendingBatch batch) {
             batches.put(call.id, batch);
-        } else {
-            requests.put(call.id, (PendingRequest) call);
+        } else if (call instanceof PendingRequest request) {
+            requests.put(call.id, request);
+            balanceReadCount += request.request instanceof Request.ReadBalances ? 1 : 0;
         }
     }
 
@@ -166,6 +179,7 @@ final class PendingCalls {
 
     private void removeRequest(PendingRequest request) {
         requests.remove(request.id);
+        balanceReadCount -= request.request instanceof Request.ReadBalances ? 1 : 0;
         callsByDeadline.remove(request);
         completedBytes += PendingRequest.getBudgetedBytes(request.request);
     }

@@ -20,6 +20,7 @@ final class PendingRequest extends PendingCall {
     final Request request;
     final CompletableFuture<Reply> future;
     boolean isInFlight;
+    boolean wasAbandoned;
 
     @Nullable
     Refusal latestRefusal;
@@ -52,6 +53,7 @@ final class PendingRequest extends PendingCall {
 
     @Override
     void abandonAttempt() {
+        wasAbandoned |= isInFlight;
         isInFlight = false;
     }
 

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -100,7 +101,8 @@ final class TlsTransport implements GatewayTransport {
                                 tlsContext.newHandler(channel.alloc(), address.getHostString(), address.getPort());
                         var decoder =
                                 new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-                        channel.pipeline().addLast(tls, decoder, new FrameHandler(listener));
+                        channel.pipeline()
+                                .addLast(new ActivityHandler(listener), tls, decoder, new FrameHandler(listener));
                     }
                 })
                 .connect(address);
@@ -170,6 +172,20 @@ final class TlsTransport implements GatewayTransport {
                 unflushedFrames = null;
             }
             channel.close();
+        }
+    }
+
+    private static final class ActivityHandler extends ChannelInboundHandlerAdapter {
+        private final Listener listener;
+
+        ActivityHandler(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            listener.onBytesReceived();
+            context.fireChannelRead(bytes);
         }
     }
 

@@ -248,6 +248,75 @@ class ClientSessionTest implements ResultListener {
         assertThat(results).containsExactly(entry(1L, ResultCode.FORBIDDEN));
     }
 
+    @ParameterizedTest
+    @CsvSource({"SEQUENCER_UNAVAILABLE, 1200", "LEDGER_UNAVAILABLE, 3400"})
+    void leavesAGatewayThatRefusesEachCallBeforeAnyTick(ErrorCode code, int limitMillis) {
+        FakeGateways.Link first = connect(2, false);
+        for (int elapsed = 0; elapsed < limitMillis && !first.isClosed; elapsed += 200) {
+            submit(++lastId);
+            if (!first.isClosed) {
+                first.sendError(lastId, code);
+            }
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(200);
+        }
+
+        assertThat(first.isClosed).isTrue();
+        assertThat(gateways.getLastLink().sendWelcome().receivedIds).containsExactly(lastId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void positionReadsHideNoStallOfAnotherKind(boolean isBalanceRead) {
+        timeoutMillis = 10_000;
+        FakeGateways.Link first = connect(2, true);
+        if (isBalanceRead) {
+            assertThat(sendRequest(new Request.ReadBalances(1, List.of(new Request.AccountKey(0, 1)))))
+                    .isNotDone();
+        } else {
+            submit(1);
+        }
+        for (int second = 0; second < 3; second++) {
+            CompletableFuture<Reply> position = sendRequest(new Request.ReadPosition());
+            first.sendReply(first.requests.size() - 1, new Reply.Position(1));
+            assertThat(position).isCompleted();
+            advanceTime(1050, true);
+        }
+
+        assertThat(first.isClosed).isTrue();
+    }
+
+    @Test
+    void waitingOperationRestartsAQueryOnlyOnce() {
+        timeoutMillis = 60_000;
+        connect(2, true);
+        submit(1);
+        CompletableFuture<Reply> page = sendRequest(new Request.ReadLog(1, 1));
+        advanceTime(3050, true);
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+
+        advanceTime(4000, true);
+
+        assertThat(second.gateway).isEqualTo(1);
+        assertThat(second.isClosed).isFalse();
+        assertThat(page).isNotDone();
+    }
+
+    @Test
+    void gatewayThatSendsPartOfAFrameIsNotSilent() {
+        timeoutMillis = 10_000;
+        FakeGateways.Link first = connect(2, true);
+        CompletableFuture<Reply> page = sendRequest(new Request.ReadLog(1, 100_000));
+        for (int elapsed = 0; elapsed < 3000; elapsed += 50) {
+            first.listener.onBytesReceived();
+            advanceTime(50, false);
+            answerLinks(0);
+        }
+
+        assertThat(first.isClosed).isFalse();
+        assertThat(gateways.links).filteredOn(link -> !link.requests.isEmpty()).containsExactly(first);
+        assertThat(page).isNotDone();
+    }
+
     @Test
     void reportsRefusalWhenEveryAttemptWasRefused() {
         FakeGateways.Link link = connect(1, true);
