@@ -26,6 +26,7 @@ final class ClientConnections {
     private static final int HELD_FRAME_OVERHEAD_BYTES = 64;
 
     private static final long REVOCATION_REPLY_NANOS = 100_000_000;
+    private static final String INVALID_TOKEN_MESSAGE = "the token is unknown or revoked";
 
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
@@ -153,7 +154,11 @@ final class ClientConnections {
         }
         connection.fences = hello.fencesRefusals() ? new RefusalFences() : null;
         String hash = TokenSecrets.hashSecret(hello.token());
-        if (!acceptToken(connection, hash)) {
+        TokenTable table = sequencer.getTokenTable();
+        Token token = table == null ? null : table.findByHash(hash);
+        if (token != null && token.revoked()) {
+            output.endConnection(connection, ErrorCode.UNAUTHENTICATED, INVALID_TOKEN_MESSAGE);
+        } else if (!acceptToken(connection, hash)) {
             // The token may have just been created elsewhere. The leader's table precedes its answer to this request.
             connection.state = ClientConnection.State.AUTHENTICATING;
             sequencer.requestReadPosition(position -> finishAuthentication(connection, hash, position));
@@ -197,7 +202,7 @@ final class ClientConnections {
                 String message = "this gateway does not know the token, and no sequencer leader answers";
                 output.endConnection(connection, ErrorCode.SEQUENCER_UNAVAILABLE, message);
             } else {
-                output.endConnection(connection, ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+                output.endConnection(connection, ErrorCode.UNAUTHENTICATED, INVALID_TOKEN_MESSAGE);
             }
         }
         connection.heldFrames.forEach(frame -> handleFrame(connection, frame));

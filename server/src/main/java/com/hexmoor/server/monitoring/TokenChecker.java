@@ -14,15 +14,14 @@ import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.process.net.ClientConnector;
 import com.hexmoor.server.process.net.Transport;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
- * Checks the tokens of metrics and status requests. Only gateways hold the token table, so another node asks one, and
- * keeps its last verdict for when none answers: monitoring then continues through an outage of all gateways.
+ * Checks the tokens of metrics and status requests. Only gateways hold the token table, so another node asks one.
  */
 public final class TokenChecker {
     enum TokenVerdict {
@@ -38,19 +37,32 @@ public final class TokenChecker {
     private static final int MAX_ASKED_GATEWAYS = 3;
     private static final long ANSWER_TIMEOUT_MILLIS = 1000;
 
-    private final ClusterConfig cluster;
+    private final Supplier<ClusterConfig> cluster;
     private final NodeConfig self;
     private final ClientConnector connector;
     private final Executor executor;
-    private final ControlClient control;
-    private final Map<String, TokenVerdict> acceptedVerdicts = new ConcurrentHashMap<>();
+    private final BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest;
+    private final VerdictCache verdicts = new VerdictCache();
+
+    /** The number, modulo the count of gateways, of the one that is asked first. */
+    private volatile int firstGateway;
 
     public TokenChecker(Transport transport, NodeConfig self, ClientConnector connector, ControlClient control) {
-        this.cluster = transport.getCluster();
-        this.executor = transport.getLoop().getEventLoop();
+        this(transport::getCluster, transport.getLoop().getEventLoop(), self, connector, control::sendRequest);
+    }
+
+    TokenChecker(
+            Supplier<ClusterConfig> cluster,
+            Executor executor,
+            NodeConfig self,
+            ClientConnector connector,
+            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest) {
+        this.cluster = cluster;
+        this.executor = executor;
         this.self = self;
         this.connector = connector;
-        this.control = control;
+        this.sendRequest = sendRequest;
+        firstGateway = self.index();
     }
 
     /** Blocks for a few seconds at most. */
@@ -59,13 +71,7 @@ public final class TokenChecker {
             return TokenVerdict.INVALID;
         }
         TokenVerdict verdict = self.role() == Role.GATEWAY ? checkLocally(token).join() : askGateways(token);
-        String hash = TokenSecrets.hashSecret(token);
-        switch (verdict) {
-            case READS_LOG, RESTRICTED -> acceptedVerdicts.put(hash, verdict);
-            case INVALID -> acceptedVerdicts.remove(hash);
-            case UNKNOWN -> {}
-        }
-        return acceptedVerdicts.getOrDefault(hash, verdict);
+        return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, System.nanoTime());
     }
 
     /** Authenticates with this process's gateway, as a client would. */
@@ -103,12 +109,14 @@ public final class TokenChecker {
     }
 
     private TokenVerdict askGateways(String token) {
-        List<NodeConfig> gateways = cluster.findNodes(Role.GATEWAY);
+        List<NodeConfig> gateways = cluster.get().findNodes(Role.GATEWAY);
+        int start = firstGateway;
         ByteWriter request =
                 new ByteWriter().writeByte(ControlProtocol.CHECK_TOKEN).writeString(token);
         for (int attempt = 0; attempt < Math.min(gateways.size(), MAX_ASKED_GATEWAYS); attempt++) {
-            NodeConfig gateway = gateways.get((self.index() + attempt) % gateways.size());
-            TokenVerdict verdict = control.sendRequest(gateway.index(), request)
+            NodeConfig gateway = gateways.get((start + attempt) % gateways.size());
+            TokenVerdict verdict = sendRequest
+                    .apply(gateway.index(), request)
                     .thenApply(reply -> TokenVerdict.valueOf(reply.readString()))
                     .orTimeout(ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                     .exceptionally(_ -> TokenVerdict.UNKNOWN)
@@ -116,6 +124,7 @@ public final class TokenChecker {
             if (verdict != TokenVerdict.UNKNOWN) {
                 return verdict;
             }
+            firstGateway = (start + attempt + 1) % gateways.size();
         }
         return TokenVerdict.UNKNOWN;
     }

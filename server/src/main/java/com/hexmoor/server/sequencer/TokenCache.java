@@ -22,6 +22,7 @@ final class TokenCache {
     private @Nullable TokenTable table;
     private long confirmedNanos = NEVER_CONFIRMED;
     private long nextCheckNanos;
+    private long leaderVersion;
 
     TokenCache(Consumer<TokenTable> onChanged) {
         this.onChanged = onChanged;
@@ -36,8 +37,13 @@ final class TokenCache {
         return confirmedNanos;
     }
 
-    /** Adopts the leader's table. It can be older after a restore, or if a follower's answer overtook it. */
+    /** Adopts the leader's table. It can be older after a restore. One that a follower's answer overtook is ignored. */
     void onLeaderTable(TokenTable leaderTable) {
+        boolean wasOvertaken = leaderTable.getVersion() >= leaderVersion && leaderTable.getVersion() < getVersion();
+        leaderVersion = leaderTable.getVersion();
+        if (wasOvertaken) {
+            return;
+        }
         if (table == null || leaderTable.getVersion() < table.getVersion()) {
             confirmedNanos = NEVER_CONFIRMED;
             nextCheckNanos = 0;

@@ -91,6 +91,18 @@ class TokenLeaseTest {
                 .isEqualTo(ErrorCode.NOT_FOUND);
     }
 
+    @Test
+    void knownRevocationNeedsNoSequencer() {
+        revokeToken();
+        fixture.runForMillis(500);
+        blockLinks(sequencers);
+
+        FrameClient revoked = fixture.connectClient(1, token.secret());
+        fixture.runForMillis(3000);
+
+        assertThat(revoked.goodbye.code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
     private void blockLinks(List<SimulatedMachine> machines) {
         machines.forEach(machine ->
                 fixture.cluster.getNetwork().block(machine.getConfig().index(), getGatewayIndex()));

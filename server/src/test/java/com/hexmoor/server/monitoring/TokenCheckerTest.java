@@ -1,0 +1,57 @@
+package com.hexmoor.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TokenCheckerTest {
+    private ClusterConfig cluster = createCluster(1);
+
+    @Test
+    void findsTheOnlyAnsweringGatewayAmongThoseAddedSinceTheStart() {
+        var checker = new TokenChecker(
+                () -> cluster,
+                Runnable::run,
+                cluster.nodes().getFirst(),
+                null,
+                (node, _) -> node == cluster.findNodes(Role.GATEWAY).getLast().index()
+                        ? CompletableFuture.completedFuture(new ByteReader(
+                                new ByteWriter().writeString("INVALID").toByteArray()))
+                        : CompletableFuture.failedFuture(new IOException("refused")));
+        cluster = createCluster(6);
+
+        assertThat(checker.check("token")).isEqualTo(TokenVerdict.UNKNOWN);
+        assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
+        assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
+    }
+
+    @Test
+    void uncheckedTokenSeesNoHashesAndMustBeInRegularUse() {
+        var cache = new VerdictCache();
+        long limit = VerdictCache.MAX_IDLE_NANOS;
+
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.READS_LOG, 0)).isEqualTo(TokenVerdict.READS_LOG);
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, limit)).isEqualTo(TokenVerdict.RESTRICTED);
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 2 * limit))
+                .isEqualTo(TokenVerdict.RESTRICTED);
+        assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 3 * limit + 1))
+                .isEqualTo(TokenVerdict.UNKNOWN);
+    }
+
+    private static ClusterConfig createCluster(int gatewayCount) {
+        return new Topology(List.of("USD"), 1, gatewayCount, 0)
+                .createCluster(new UUID(0, 1), "", new Settings(Map.of()));
+    }
+}
