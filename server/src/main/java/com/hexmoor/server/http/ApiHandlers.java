@@ -79,6 +79,9 @@ final class ApiHandlers {
             new Route(DELETE, "/v1/tokens/{id}", ApiHandlers::revokeToken),
             new Route(GET, "/openapi.json", _ -> readOpenApi()));
 
+    /** The result, message and JSON of an invalid element, which can have as few as 2 bytes in the body. */
+    private static final long REFUSAL_BYTES = 768;
+
     private static final int DEFAULT_LIMIT = 1000;
     private static final byte[] OPENAPI = loadResource("openapi.json");
 
@@ -91,6 +94,7 @@ final class ApiHandlers {
                 operations.add(valid.operation());
             }
         }
+        request.exchange().reserveAdditionalBytes(REFUSAL_BYTES * (elements.size() - operations.size()));
         return request.respondWithElements(elements.size(), request.client().submitAll(operations), (json, results) -> {
             Iterator<Result> submitted = results.iterator();
             json.writeArrayField(

@@ -58,6 +58,7 @@ public final class HttpExchange {
     private String principal = ConnectionTable.ANONYMOUS;
     private long chargedResponseBytes;
     private boolean isBodyReserved;
+    private long reservedBytes;
 
     HttpExchange(Channel channel, HttpRequest request, HttpResources resources, Runnable onBodyRequested) {
         this.channel = channel;
@@ -85,6 +86,12 @@ public final class HttpExchange {
                     ResultCode.OVERLOADED,
                     "the principal's unanswered requests and unread responses fill its share of client_buffer_bytes");
         }
+        reservedBytes = byteCount;
+    }
+
+    /** Adds to the request's memory, or throws with overloaded. The thread that parses the body may call it. */
+    void reserveAdditionalBytes(long byteCount) {
+        reserveBytes(reservedBytes + byteCount);
     }
 
     /** Charges the principal's bandwidth, and returns how long to wait before the next transfer of bytes. */

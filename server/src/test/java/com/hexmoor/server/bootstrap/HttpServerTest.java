@@ -87,6 +87,15 @@ class HttpServerTest {
     }
 
     @Test
+    void reservesTheRefusalsOfInvalidElements() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String body = "{\"transfers\":[" + "0,".repeat(1999) + "0]}";
+        String requests = formatHead(TestNodes.VALID_TOKEN, "Content-Length: " + body.length()) + body + HEALTH_REQUEST;
+
+        assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests))).containsExactly("429", "200");
+    }
+
+    @Test
     void refusesMalformedAndAnnouncedOversizedRequests() throws Exception {
         nodes.start(TestNodes.GATEWAY);
 

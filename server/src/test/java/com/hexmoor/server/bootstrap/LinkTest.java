@@ -70,6 +70,23 @@ class LinkTest {
     }
 
     @Test
+    void queuedBytesCountTheMemoryOfSmallMessages() throws Exception {
+        createCluster(Map.of());
+        RecordingNode sender = nodes.start(0);
+        RecordingNode receiver = nodes.start(1);
+        Link link = sender.connectAndSend(1, MESSAGE);
+        receiver.takeEvent();
+
+        long queuedBytes = sender.callOnNodeThread(() -> {
+            link.send(MESSAGE, 0, 1);
+            link.send(MESSAGE, 0, 1);
+            return link.getQueuedBytes();
+        });
+
+        assertThat(queuedBytes).isGreaterThan(2048);
+    }
+
+    @Test
     void stopsReadingWhileTheNodeThreadIsBehind() throws Exception {
         createCluster(Map.of("io_threads", "1", "inbound_buffer_bytes", "1000000", "link_timeout_millis", "60000"));
         RecordingNode sender = nodes.start(0);

@@ -190,7 +190,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         }
         long byteCount = 0;
         for (ByteBuf frame : unsentFrames) {
-            byteCount += frame.readableBytes();
+            byteCount += SocketLink.measureBuffer(frame);
         }
         long writtenBytes = byteCount;
         if (isClosed) {

@@ -18,6 +18,9 @@ final class SocketLink extends ManagedLink {
     /** The small messages of an iteration share buffers of this size, from the second one on. */
     private static final int SHARED_BUFFER_BYTES = 2048;
 
+    /** The objects of a buffer, its TLS record and its pending write. */
+    private static final int BUFFER_OVERHEAD_BYTES = 512;
+
     private final LinkHandler handler;
     private final TrafficCounters counters;
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -53,9 +56,9 @@ final class SocketLink extends ManagedLink {
         if (frames.isEmpty() || frames.getLast().writableBytes() < frameBytes) {
             frames.add(ByteBufAllocator.DEFAULT.directBuffer(
                     Math.max(frameBytes, frames.isEmpty() ? 0 : SHARED_BUFFER_BYTES)));
+            queuedBytes.addAndGet(measureBuffer(frames.getLast()));
         }
         frames.getLast().writeInt(length).writeBytes(bytes, offset, length);
-        queuedBytes.addAndGet(frameBytes);
         counters.sentMessages.increment();
         counters.sentBytes.add(length);
     }
@@ -71,7 +74,12 @@ final class SocketLink extends ManagedLink {
         handler.close();
     }
 
-    /** Reports that the socket has accepted byteCount bytes, or has failed. Thread-safe. */
+    /** Returns the memory that buffer holds while it is queued. */
+    static long measureBuffer(ByteBuf buffer) {
+        return (long) buffer.capacity() + BUFFER_OVERHEAD_BYTES;
+    }
+
+    /** Reports that the socket has accepted buffers that measure byteCount, or has failed. Thread-safe. */
     void onWritten(long byteCount) {
         if (queuedBytes.getAndAdd(-byteCount) >= WAKEUP_QUEUED_BYTES) {
             loop.post(() -> {});
