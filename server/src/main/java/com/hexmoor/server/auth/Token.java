@@ -9,7 +9,8 @@ import com.hexmoor.protocol.frame.TokenRole;
  *
  * @param id assigned from 1 in order of creation
  * @param hash the hex SHA-256 of the secret
- * @param principalNumber the number that stands for principal in records
+ * @param principalNumber the number that stands for principal in records; UNKNOWN_PRINCIPAL in a revoked admin token that may
+ *     leave the table
  */
 public record Token(
         long id, String hash, String principal, long principalNumber, TokenRole role, Scope scope, boolean revoked) {

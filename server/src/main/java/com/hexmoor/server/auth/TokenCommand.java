@@ -14,7 +14,7 @@ public sealed interface TokenCommand {
         boolean isCreation = in.readBoolean();
         return isCreation
                 ? new Create(in.readString(), in.readString(), TokenRole.decode(in), Scope.decode(in))
-                : new Revoke(in.readVarint());
+                : new Revoke(in.readVarint(), in.hasRemaining() && in.readBoolean());
     }
 
     record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
@@ -30,15 +30,20 @@ public sealed interface TokenCommand {
         }
     }
 
-    record Revoke(long id) implements TokenCommand {
+    /** The leader sets isEvictable for an admin token other than that of admin_token_hash. Earlier releases omit it. */
+    record Revoke(long id, boolean isEvictable) implements TokenCommand {
+        public Revoke(long id) {
+            this(id, false);
+        }
+
         @Override
         public TokenTable applyTo(TokenTable table) {
-            return table.revokeToken(id);
+            return table.revokeToken(id, isEvictable);
         }
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeBoolean(false).writeVarint(id);
+            out.writeBoolean(false).writeVarint(id).writeBoolean(isEvictable);
         }
     }
 }

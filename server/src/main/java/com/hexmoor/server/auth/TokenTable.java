@@ -115,14 +115,14 @@ public final class TokenTable {
     }
 
     /** Returns the table with id revoked, or this table if id is unknown or already revoked. */
-    TokenTable revokeToken(long id) {
+    TokenTable revokeToken(long id, boolean isEvictable) {
         Token token = findById(id);
         if (token == null || token.revoked()) {
             return this;
         }
         var tokens = new ArrayList<>(tokensById.values());
         tokens.removeIf(other -> other.id() == id);
-        tokens.add(createRevoked(token));
+        tokens.add(createRevoked(token, isEvictable ? UNKNOWN_PRINCIPAL : token.principalNumber()));
         return new TokenTable(tokens, principalNames, creationCount, revocationCount + 1);
     }
 
@@ -160,7 +160,7 @@ public final class TokenTable {
         var tokens = new ArrayList<Token>();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             Token token = Token.decode(in);
-            tokens.add(token.revoked() ? createRevoked(token) : token);
+            tokens.add(token.revoked() ? createRevoked(token, token.principalNumber()) : token);
         }
         if (in.hasRemaining()) {
             return new TokenTable(
@@ -181,15 +181,9 @@ public final class TokenTable {
                 tokens.stream().filter(Token::revoked).count());
     }
 
-    private static Token createRevoked(Token token) {
+    private static Token createRevoked(Token token, long principalNumber) {
         return new Token(
-                token.id(),
-                token.hash(),
-                token.principal(),
-                token.principalNumber(),
-                token.role(),
-                Scope.UNRESTRICTED,
-                true);
+                token.id(), token.hash(), token.principal(), principalNumber, token.role(), Scope.UNRESTRICTED, true);
     }
 
     /** A leader creates the token of admin_token_hash whenever the table lacks it, so any that may be one stays. */

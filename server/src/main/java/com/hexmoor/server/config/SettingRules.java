@@ -65,6 +65,7 @@ final class SettingRules {
         addRange("slice_max_bytes", 1, 16 << 20);
         addRange("log_segment_bytes", 256, 32 << 20);
         addRange("log_cache_bytes", 0, MAX_LONG);
+        addRange("log_index_bytes", 1, MAX_LONG);
         addRange("log_lagging_bytes", 0, MAX_LONG);
         addRange("log_minimum_free_bytes", 0, MAX_LONG);
 

@@ -15,6 +15,9 @@ public final class Segment {
     /** Every retained segment holds this much of its snapshot in memory, however large the state grows. */
     private static final int MAX_SNAPSHOT_PREFIX_BYTES = 16 << 10;
 
+    /** The five lists take 28 bytes for each entry, and grow by half. */
+    private static final int INDEX_BYTES_PER_ENTRY = 42;
+
     private final long firstIndex;
     private final byte[] snapshot;
     private final long commitIndexAtStart;
@@ -80,6 +83,11 @@ public final class Segment {
     /** Returns the used size of the file. */
     public int getByteCount() {
         return getOffset(getLastIndex() + 1);
+    }
+
+    /** Estimates the heap of this object, without the cached entries. */
+    public long getIndexBytes() {
+        return snapshot.length + (long) INDEX_BYTES_PER_ENTRY * getEntryCount();
     }
 
     /** Returns whether the last entry is a SEGMENT_END. */

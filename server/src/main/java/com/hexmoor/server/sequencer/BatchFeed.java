@@ -107,8 +107,8 @@ final class BatchFeed {
                 subscription.sentPosition == NEWEST_BATCH
                         ? committedState.getPosition() - 1
                         : subscription.sentPosition);
-        if (subscription.sentPosition == NEWEST_BATCH && index == 1) {
-            // A restored log has no batch yet. An empty one tells the relay where it starts.
+        if (subscription.sentPosition == NEWEST_BATCH && log.getSegments().containsKey(index)) {
+            // The log is restored, or has dropped its newest batch. An empty one tells the relay where it continues.
             LogCursor start = committedState.getCursor();
             new Batch(start, start, committedState.getTimeMillis(), List.of()).encode(startMessage());
             subscription.link.send(out);

@@ -21,6 +21,9 @@ final class ChunkQueue {
     private static final int MAX_CHUNKS_IN_FLIGHT = 512;
     private static final long MAX_BYTES_IN_FLIGHT = 8 << 20;
 
+    /** An estimate of the heap of a chunk's objects, here and in the gateway's tracker. */
+    private static final long CHUNK_OVERHEAD_BYTES = 1024;
+
     private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, ChunkTokens tokens, long appendNanos) {}
 
     private final long session;
@@ -63,7 +66,9 @@ final class ChunkQueue {
     }
 
     long getUnplacedBytes() {
-        return unplacedBytes;
+        // The objects of one window of chunks take a fixed amount.
+        int excessCount = Math.max(0, chunksInFlight.size() + chunksToSend.size() - MAX_CHUNKS_IN_FLIGHT);
+        return unplacedBytes + excessCount * CHUNK_OVERHEAD_BYTES;
     }
 
     long getUnplacedAgeNanos(long nowNanos) {

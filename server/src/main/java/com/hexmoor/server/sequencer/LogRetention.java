@@ -29,10 +29,12 @@ final class LogRetention {
     private final SegmentLog log;
     private final List<LedgerProgress> ledgers = new ArrayList<>();
     private final long maxLaggingBytes;
+    private final long maxIndexBytes;
     private final long startNanos;
     private long layoutVersion = -1;
     private long nextCheckNanos;
     private boolean hasRecovered;
+    private boolean isIndexFull;
     private long highestReportedPosition;
     private boolean hasInformativeReport;
     private List<Raft.IndexRange> neededGaps = List.of();
@@ -42,6 +44,9 @@ final class LogRetention {
         this.log = log;
         this.runtime = runtime;
         maxLaggingBytes = runtime.getCluster().settings().getLong("log_lagging_bytes", 64L * log.getSegmentBytes());
+        maxIndexBytes = runtime.getCluster()
+                .settings()
+                .getLong("log_index_bytes", Math.max(8 << 20, runtime.getMemoryBytes() / 4));
         startNanos = runtime.getNanoTime();
     }
 
@@ -106,6 +111,11 @@ final class LogRetention {
         return hasRecovered;
     }
 
+    /** Returns whether the segments that ledgers still need take so much heap that no chunk should be admitted. */
+    boolean isIndexFull() {
+        return isIndexFull;
+    }
+
     void addProblems(List<String> problems, long nowNanos) {
         updateLayout();
         ledgers.forEach(progress ->
@@ -117,6 +127,10 @@ final class LogRetention {
         if (!unprotected.isEmpty()) {
             problems.add("The log no longer protects the slowest replica of " + String.join(", ", unprotected)
                     + ", which lags by more than log_lagging_bytes and must copy from a sibling.");
+        }
+        if (isIndexFull) {
+            problems.add("The index of the log exceeds log_index_bytes=" + maxIndexBytes
+                    + ", so it admits nothing as the leader until the slowest ledger has caught up.");
         }
         if (!neededGaps.isEmpty() && nowNanos - startNanos > FIRST_REPORTS_NANOS) {
             problems.add(
@@ -140,6 +154,8 @@ final class LogRetention {
     private void dropSegments(List<Segment> segments) {
         long limitIndex = raft.getDropLimitIndex();
         long laggingBytes = 0;
+        long laggingIndexBytes = 0;
+        long neededIndexBytes = 0;
         for (int slot = segments.size() - 2; slot >= 0; slot--) {
             Segment segment = segments.get(slot);
             if (segment.getFirstIndex() >= limitIndex) {
@@ -147,13 +163,18 @@ final class LogRetention {
             }
             LogSummary end = LogSummary.readAtStart(segments.get(slot + 1));
             if (isNeededByMajority(segment.getStartPosition(), end)) {
+                neededIndexBytes += segment.getIndexBytes();
                 continue;
             }
             int[] laggingLedgers = findLedgers(segment.getStartPosition(), end)
                     .filter(ledger -> ledgers.get(ledger).getSlowestPosition() < end.getLastPosition(ledger))
                     .toArray();
             laggingBytes += laggingLedgers.length == 0 ? 0 : Math.max(segment.getByteCount(), log.getSegmentBytes());
-            if (laggingLedgers.length == 0 || laggingBytes > maxLaggingBytes || log.isNearReserve()) {
+            laggingIndexBytes += laggingLedgers.length == 0 ? 0 : segment.getIndexBytes();
+            if (laggingLedgers.length == 0
+                    || laggingBytes > maxLaggingBytes
+                    || laggingIndexBytes > maxIndexBytes / 2
+                    || log.isNearReserve()) {
                 for (int ledger : laggingLedgers) {
                     LedgerProgress progress = ledgers.get(ledger);
                     progress.unprotectedPosition = Math.max(progress.unprotectedPosition, end.getLastPosition(ledger));
@@ -161,6 +182,7 @@ final class LogRetention {
                 log.dropSegment(segment);
             }
         }
+        isIndexFull = neededIndexBytes > maxIndexBytes;
     }
 
     private List<Raft.IndexRange> findNeededGaps(List<Segment> segments) {

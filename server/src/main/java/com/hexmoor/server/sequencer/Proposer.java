@@ -8,6 +8,7 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
+import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
@@ -146,7 +147,8 @@ final class Proposer {
         }
         Reply.Failure refusal = command.findRefusal(state.getTokens(), getLayout(), maxTokenTableBytes);
         if (refusal == null) {
-            appendCommand(command.entryType(), command.payload());
+            boolean isTokenCommand = command.entryType() == SequencerState.TOKEN_ENTRY;
+            appendCommand(command.entryType(), isTokenCommand ? markEvictable(command.payload()) : command.payload());
         }
         return refusal;
     }
@@ -185,6 +187,22 @@ final class Proposer {
         return logged != null && logged.version() >= adopted.version() ? logged : adopted;
     }
 
+    /** Only the token of admin_token_hash must stay in the table when it is revoked, since a leader would create it again. */
+    private byte[] markEvictable(byte[] tokenCommand) {
+        Token token = TokenCommand.decode(new ByteReader(tokenCommand)) instanceof TokenCommand.Revoke revoke
+                ? state.getTokens().findById(revoke.id())
+                : null;
+        if (token == null || token.principalNumber() != TokenTable.ADMIN_PRINCIPAL) {
+            return tokenCommand;
+        }
+        // The first token's hash can still be in another sequencer's cluster.toml.
+        boolean isConfigured =
+                token.id() == 1 || token.hash().equals(runtime.getCluster().adminTokenHash());
+        var out = new ByteWriter();
+        new TokenCommand.Revoke(token.id(), !isConfigured).encode(out);
+        return out.toByteArray();
+    }
+
     /** Refuses with OVERLOADED if a later attempt will succeed. */
     private Reply.@Nullable Failure advanceTimePast(long cutoffMillis) {
         long clockMillis = raft.getEpochMillis();
@@ -196,7 +214,7 @@ final class Proposer {
                     "the time is in the future; the sequencers' clock shows " + Instant.ofEpochMilli(clockMillis);
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
         }
-        // Only a batch ends a segment, so readers must not fill that of an idle log.
+        // Readers must not fill an idle log.
         boolean isTooSoon = timeEntryPosition == state.getPosition()
                 && clockMillis < state.getTimeMillis() + MAX_CUTOFF_WAIT_MILLIS;
         if (clockMillis <= cutoffMillis || isTooSoon) {
@@ -241,20 +259,33 @@ final class Proposer {
         // A segment ends only before a batch, so the last two segments hold the newest committed batch.
         if (segment != null
                 && segment.getEndPosition() > segment.getStartPosition()
-                && (segment.getByteCount() + buffer.getLength() + LogEntry.HEADER_BYTES > log.getByteLimit(segment)
-                        || segment.getEntryCount() >= MAX_ENTRIES_PER_SEGMENT)) {
-            appendEntry(LogEntry.SEGMENT_END, start.position(), LogEntry.createBuffer(0));
+                && !hasRoom(segment, buffer.getLength())) {
+            endSegment();
         }
         appendEntry(SequencerState.BATCH_ENTRY, end.position(), buffer);
     }
 
     private void appendEntry(int type, long position, ByteWriter buffer) {
         Segment segment = log.findLastSegment();
+        // Commands and no-ops can fill a segment too, while no batch arrives.
+        if (segment != null && !segment.isSealed() && !hasRoom(segment, 0)) {
+            endSegment();
+        }
         if (segment == null || segment.isSealed()) {
             ByteWriter snapshot = state.encodeSnapshot(LogEntry.createBuffer(1024));
             state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
         }
         state.applyEntry(raft.append(type, position, buffer), (_, _) -> {});
+    }
+
+    private boolean hasRoom(Segment segment, int entryBytes) {
+        return segment.getByteCount() + entryBytes + LogEntry.HEADER_BYTES <= log.getByteLimit(segment)
+                && segment.getEntryCount() < MAX_ENTRIES_PER_SEGMENT;
+    }
+
+    private void endSegment() {
+        state.applyEntry(
+                raft.append(LogEntry.SEGMENT_END, state.getPosition(), LogEntry.createBuffer(0)), (_, _) -> {});
     }
 
     private void createMissingLedgers() {

@@ -266,7 +266,7 @@ public final class SequencerNode implements Node {
             raft.transferLeadership();
         }
         // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
-        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes;
+        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes && !retention.isIndexFull();
         gateways.setAdmitting(hasSpace && hasMemory && raft.hasHealthyQuorum() && !isStopping && isLogVerified());
         return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
     }

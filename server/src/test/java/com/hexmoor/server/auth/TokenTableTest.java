@@ -17,10 +17,10 @@ class TokenTableTest {
     void rotationsDoNotGrowTheTable() {
         TokenTable table = TokenTable.EMPTY
                 .addToken("first", "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
-                .revokeToken(1);
+                .revokeToken(1, false);
         for (int id = 2; id <= 1500; id++) {
             table = table.addToken("hash" + id, id == 2 ? "early" : "late", TokenRole.READ, SCOPE)
-                    .revokeToken(id);
+                    .revokeToken(id, false);
         }
         byte[] bytes = table.encode(new ByteWriter()).toByteArray();
         TokenTable decoded = TokenTable.decode(new ByteReader(bytes)).addToken("next", "early", TokenRole.READ, SCOPE);

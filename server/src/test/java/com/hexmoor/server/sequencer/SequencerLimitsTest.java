@@ -1,18 +1,28 @@
 package com.hexmoor.server.sequencer;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
+import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SequencerLimitsTest {
@@ -61,5 +71,114 @@ class SequencerLimitsTest {
                         .findValidToken("03")
                         .scope())
                 .isEqualTo(scope);
+    }
+
+    @Test
+    void rotationsOfAdminTokensKeepOnlyTheConfiguredOne() {
+        var group = new SequencerGroup(1, Map.of());
+
+        rotateAdminTokens(group, TokenTable.RETAINED_REVOCATION_COUNT + 100);
+        group.getMachine(group.findLeader()).crash();
+        group.scheduler.runFor(2 * SECOND);
+
+        TokenTable table = group.gateways.getFirst().client.getTokenTable();
+        assertThat(table.getTokens()).hasSize(TokenTable.RETAINED_REVOCATION_COUNT + 2);
+        assertThat(table.findByHash(SequencerGroup.ADMIN_HASH).revoked()).isTrue();
+    }
+
+    @Test
+    void commandsWithoutBatchesDoNotGrowTheLog() {
+        var group = new SequencerGroup(1, Map.of());
+        group.checkAcknowledgements();
+        LogCursor end = group.publishedLog.getEnd();
+        group.reportDurable(SequencerGroup.USD, end.position(), 3);
+        group.reportDurable(SequencerGroup.EUR, end.position(), 3);
+
+        for (int count = 0; count < 300; count++) {
+            long cutoffMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler) - 100;
+            group.runOnGateway(
+                    0,
+                    gateway -> gateway.client.advanceTimePast(
+                            cutoffMillis, refusal -> assertThat(refusal).isNull()));
+            group.scheduler.runFor(2 * SECOND);
+        }
+
+        assertThat(group.listSegments(0).stream()
+                        .mapToInt(group.getMachine(0).getDisk()::getSize)
+                        .sum())
+                .isLessThan(8000);
+        assertThat(fetchNewestBatch(group).end()).isEqualTo(end);
+        group.commitChunks(SequencerGroup.USD, 1);
+        group.checkAcknowledgements();
+        group.checkSlices(0, SequencerGroup.USD, end);
+    }
+
+    @Test
+    void admitsNothingWhileNeededSegmentsExceedTheIndexLimit() {
+        var group = new SequencerGroup(1, Map.of("log_index_bytes", "4000"));
+        TestGateway gateway = group.gateways.getFirst();
+        for (int count = 0; count < 400; count++) {
+            group.runOnGateway(0, _ -> gateway.appendTransfers(SequencerGroup.USD, 1));
+            group.scheduler.runFor(SECOND / 100);
+        }
+        assertThat(gateway.client.isAcceptingChunks()).isFalse();
+        assertThat(group.getStatus(0).problems()).anyMatch(problem -> problem.contains("log_index_bytes=4000"));
+
+        group.reportDurable(SequencerGroup.USD, group.publishedLog.getEnd().position(), 2);
+
+        group.checkAcknowledgements();
+        assertThat(group.getStatus(0).problems()).singleElement().asString().contains("slowest replica of USD");
+    }
+
+    @Test
+    void backlogOfSmallChunksCountsWithItsObjects() {
+        var group = new SequencerGroup(1, Map.of());
+        TestGateway gateway = group.gateways.getFirst();
+
+        IntStream.range(0, 2000).forEach(_ -> gateway.appendTransfers(SequencerGroup.USD, 1));
+        assertThat(gateway.client.getUnplacedBytes()).isGreaterThan(1 << 20);
+
+        group.waitUntilPlaced();
+        assertThat(gateway.client.getUnplacedBytes()).isZero();
+    }
+
+    /** Each new token revokes its predecessor. */
+    private static void rotateAdminTokens(SequencerGroup group, int rotationCount) {
+        group.runOnGateway(0, gateway -> {
+            for (long id = 1; id <= rotationCount; id++) {
+                var creation = new TokenCommand.Create("hash" + id, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED);
+                gateway.client.changeTokens(
+                        id, creation, refusal -> assertThat(refusal).isNull());
+            }
+            for (long id = 1; id <= rotationCount; id++) {
+                gateway.client.changeTokens(
+                        id + 1,
+                        new TokenCommand.Revoke(id),
+                        refusal -> assertThat(refusal).isNull());
+            }
+        });
+        group.waitUntil("every revocation has committed", () -> {
+            TokenTable table = group.gateways.getFirst().client.getTokenTable();
+            return table != null && table.getRevocationCount() == rotationCount;
+        });
+    }
+
+    /** Replaces the first relay with one that has no position yet. */
+    private static Batch fetchNewestBatch(SequencerGroup group) {
+        var replies = new ArrayList<ByteReader>();
+        SimulatedMachine relay = group.cluster.getMachine(3);
+        relay.crash();
+        relay.start(runtime -> {
+            runtime.connect(0)
+                    .send(new ByteWriter()
+                            .writeByte(MessageType.SUBSCRIBE_BATCHES)
+                            .writeVarint(-1));
+            return new ScriptedNode((_, reply) -> replies.add(reply));
+        });
+        group.waitUntil("the sequencer replies", () -> !replies.isEmpty());
+        ByteReader reply = replies.getFirst();
+        assertThat(reply.readByte()).isEqualTo(MessageType.BATCHES);
+        reply.readVarint();
+        return Batch.decode(reply);
     }
 }
