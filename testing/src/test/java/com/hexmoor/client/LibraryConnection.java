@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,11 @@ public final class LibraryConnection implements Connection {
 
     /** onSaturationRefusal runs on each refusal for waiting checks or ids, which the library may hide by a retry. */
     public LibraryConnection(
-            SimulatedCluster cluster, LedgerCodes ledgers, String token, Runnable onSaturationRefusal) {
+            SimulatedCluster cluster,
+            LedgerCodes ledgers,
+            String token,
+            Runnable onSaturationRefusal,
+            LongConsumer onResentDuplicate) {
         this.onSaturationRefusal = onSaturationRefusal;
         this.cluster = cluster;
         this.ledgers = ledgers;
@@ -56,7 +61,7 @@ public final class LibraryConnection implements Connection {
         // The default window never fills in a simulation.
         int windowBytes = Math.floorMod(firstGateway >> 8, 3) == 0 ? SMALL_WINDOW_BYTES : SendWindow.DEFAULT_BYTES;
         session = new ClientSession(
-                new SimulatedTransport(),
+                new ResendObserver(new SimulatedTransport(), onResentDuplicate),
                 token,
                 ClientOptions.DEFAULTS.withRetryRefusals(retriesRefusals),
                 firstGateway,

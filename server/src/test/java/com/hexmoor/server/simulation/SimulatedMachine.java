@@ -23,6 +23,7 @@ public final class SimulatedMachine {
     private long memoryBytes = 4 << 20;
     private long taskDelayNanos = 300 * Scheduler.MICROSECOND;
     private long clockOffsetMillis;
+    private long earlierLookupDuplicateCount;
 
     SimulatedMachine(SimulatedCluster cluster, NodeConfig config) {
         this.cluster = cluster;
@@ -149,6 +150,12 @@ public final class SimulatedMachine {
         this.clockOffsetMillis = clockOffsetMillis;
     }
 
+    /** Returns the duplicates that id lookups have found, in all of this machine's processes so far. */
+    public long countLookupDuplicates() {
+        return earlierLookupDuplicateCount
+                + (process == null ? 0 : (long) process.sumMetric("hexmoor_gateway_id_lookup_duplicates_total"));
+    }
+
     void stopOnFailure(Throwable failure) {
         trace("stopped by " + failure);
         stopProcess(true);
@@ -163,6 +170,7 @@ public final class SimulatedMachine {
 
     private void stopProcess(boolean notifiesPeers) {
         if (process != null) {
+            earlierLookupDuplicateCount = countLookupDuplicates();
             process.kill();
             cluster.getNetwork().disconnect(process, notifiesPeers);
             process = null;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import org.agrona.collections.LongHashSet;
 
 /**
  * What every client sent and got back, in 16 bytes a submission. Submissions are numbered in the order sent. Real-time
@@ -39,6 +40,7 @@ final class Recording implements ResultListener {
     private final Map<ResultCode, long[]> countsByCode = new EnumMap<>(ResultCode.class);
     private final Map<String, Long> callCounts = new TreeMap<>();
     private final List<String> invalidResponses = new ArrayList<>();
+    private final LongHashSet resentPositions = new LongHashSet();
     private int submissionCount;
     private long seenPosition;
     private long acknowledgedCount;
@@ -82,6 +84,15 @@ final class Recording implements ResultListener {
     public synchronized void onFailure(long submission, ResultCode code, String message) {
         results.set(submission, code == ResultCode.TIMEOUT ? UNKNOWN : REFUSED);
         countResult(code);
+    }
+
+    /** Records that a library client's own resend can explain a duplicate result with this position. */
+    synchronized void addResentDuplicate(long position) {
+        resentPositions.add(position);
+    }
+
+    synchronized boolean wasResent(long position) {
+        return resentPositions.contains(position);
     }
 
     synchronized void addObservation(Observation observation) {

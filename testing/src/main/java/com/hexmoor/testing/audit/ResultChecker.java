@@ -23,7 +23,7 @@ final class ResultChecker {
     private final LongPages firstPositionsByKey = new LongPages();
     private final BitSet publishedKeys = new BitSet();
     private final BitSet executedKeys = new BitSet();
-    private final BitSet resentKeys = new BitSet();
+    private final BitSet originalKeys = new BitSet();
 
     ResultChecker(Recording recording, AuditWorkload workload, SerialExecutor executor, AuditReport report) {
         this.recording = recording;
@@ -61,7 +61,7 @@ final class ResultChecker {
         BitSet acceptedKeys = new BitSet();
         BitSet repeatableKeys = new BitSet();
         Map<Integer, Long> lastPositionsByConnection = new HashMap<>();
-        findResentKeys();
+        findOriginalKeys();
         var retryOrder = new RetryOrderChecker(workload, report);
         for (Recording.Batch batch : recording.listBatches()) {
             long lastPosition = lastPositionsByConnection.getOrDefault(batch.connection(), 0L);
@@ -94,16 +94,12 @@ final class ResultChecker {
                         "position " + firstPositionsByKey.get(key) + " has no submission that was not refused"));
     }
 
-    /** Finds the keys that a gateway can have accepted twice. It may answer the second without a log entry. */
-    private void findResentKeys() {
-        BitSet acceptedKeys = new BitSet();
-        for (Recording.Batch batch : recording.listBatches()) {
-            for (int submission = batch.firstSubmission(); submission < batch.endSubmission(); submission++) {
-                int key = recording.getKey(submission);
-                if (recording.getResult(submission) != Recording.REFUSED) {
-                    resentKeys.set(key, acceptedKeys.get(key) || batch.connection() <= Recording.LIBRARY_CONNECTION);
-                    acceptedKeys.set(key);
-                }
+    /** Finds the keys with a submission that can be the original: it was neither refused nor called a duplicate. */
+    private void findOriginalKeys() {
+        for (int submission = 0; submission < recording.getSubmissionCount(); submission++) {
+            long result = recording.getResult(submission);
+            if (result == Recording.UNKNOWN || (result > 0 && !Outcome.isDuplicate(Recording.getOutcome(result)))) {
+                originalKeys.set(recording.getKey(submission));
             }
         }
     }
@@ -136,8 +132,8 @@ final class ResultChecker {
             problem = "the published outcome is " + publishedOutcome;
         } else if (recording.getTimeBits(submission) != (int) executor.getTimeMillis(position)) {
             problem = "its time differs from the published one";
-        } else if (isDuplicate && !resentKeys.get(key)) {
-            problem = "it is marked as a duplicate, and was sent only once";
+        } else if (isDuplicate && !originalKeys.get(key) && !recording.wasResent(position)) {
+            problem = "it is marked as a duplicate, and no other attempt can be its original";
         } else if (!isDuplicate && position <= seenPosition) {
             problem = "it is not marked as a duplicate, and was sent after position " + seenPosition;
         } else if (!isDuplicate && (entry & CLAIMED_BY_RESULT) != 0) {

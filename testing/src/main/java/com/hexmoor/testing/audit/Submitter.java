@@ -4,6 +4,7 @@ import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.OperationBatch;
+import com.hexmoor.client.ResendObserver;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.SubmitFrame;
@@ -50,7 +51,8 @@ final class Submitter implements AutoCloseable {
                     .withPreferredGateway(gateway)
                     .withRetryRefusals(retriesRefusals(gateway))
                     .withMaxPendingBytes(MAX_PENDING_BYTES);
-            libraryClients.add(HexmoorClient.connect(config, connectOptions).withTimeout(options.timeout()));
+            libraryClients.add(ResendObserver.connectClient(config, connectOptions, recording::addResentDuplicate)
+                    .withTimeout(options.timeout()));
             connections.add(openConnection(gateway));
         }
         httpGateways = new HttpGateways(config, options.timeout());

@@ -3,7 +3,9 @@ package com.hexmoor.testing.history;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Result;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Records what all clients of a cluster sent and got back, for {@link HistoryChecker}. It is thread-safe. It needs no
@@ -19,6 +21,8 @@ public final class ClientHistory {
     private final boolean hasHiddenRetries;
     private final List<Submission> submissions = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
+    private final Set<Long> resentPositions = new HashSet<>();
+    private long lookupDuplicateCount;
     private long observedPosition;
     private boolean isConnectionOrderWaived;
 
@@ -55,6 +59,16 @@ public final class ClientHistory {
         return observedPosition;
     }
 
+    /** Records that a client library's own resend can explain a duplicate result with this position. */
+    public synchronized void recordResentDuplicate(long position) {
+        resentPositions.add(position);
+    }
+
+    /** Sets the number of duplicates that all gateways' lookups have found. Only that many may lack a log entry. */
+    public synchronized void setLookupDuplicateCount(long count) {
+        lookupDuplicateCount = count;
+    }
+
     /** Call this if a client library retried a refusal that later operations may overtake. */
     public synchronized void waiveConnectionOrder() {
         isConnectionOrderWaived = true;
@@ -66,6 +80,14 @@ public final class ClientHistory {
         return submission.getConnectionId() != UNORDERED
                 && !isConnectionOrderWaived
                 && (!hasHiddenRetries || (result != null && result.isCommitted() && !result.duplicate()));
+    }
+
+    synchronized boolean wasResent(long position) {
+        return resentPositions.contains(position);
+    }
+
+    synchronized long getLookupDuplicateCount() {
+        return lookupDuplicateCount;
     }
 
     boolean hasHiddenRetries() {

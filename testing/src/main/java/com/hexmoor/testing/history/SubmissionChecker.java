@@ -25,6 +25,7 @@ final class SubmissionChecker {
 
     private final Map<Long, Long> lastPositionByConnection = new HashMap<>();
     private final Set<Long> acknowledgedPositions = new HashSet<>();
+    private long unloggedDuplicateCount;
 
     SubmissionChecker(SerialHistory serial, ClientHistory history) {
         this.serial = serial;
@@ -113,9 +114,15 @@ final class SubmissionChecker {
                 .map(Submission::getResult)
                 .filter(result -> result != null && result.duplicate())
                 .count();
-        // A gateway may answer an old retry without sequencing it.
+        unloggedDuplicateCount += Math.max(0, duplicateCount - (entries.size() - 1));
         require(
-                history.hasHiddenRetries() || duplicateCount < candidates.size(),
+                unloggedDuplicateCount <= history.getLookupDuplicateCount(),
+                "a duplicate has its own position, or comes from a lookup",
+                () -> entries + " come from " + candidates + ", with lookupDuplicateCount="
+                        + history.getLookupDuplicateCount());
+        require(
+                duplicateCount < candidates.size()
+                        || entries.stream().anyMatch(entry -> history.wasResent(entry.position())),
                 "a duplicate repeats another submission",
                 () -> entries + " come from " + candidates);
     }

@@ -126,6 +126,27 @@ class CheckersTest {
         assertViolations(Promise.ACKNOWLEDGED);
     }
 
+    /** Account updates through HTTP have this connection too. */
+    @Test
+    void findsADuplicateResultOfALibrarySubmissionThatWasNotResent() {
+        int submission = recording.addBatch(new int[] {9000}, LIBRARY_CONNECTION);
+        LogRecord original = publishKey(9000);
+        recording.onOutcome(submission, Outcome.markDuplicate(original.outcome), original.position, TIME_MILLIS);
+        assertViolations(Promise.ACKNOWLEDGED);
+        recording.addResentDuplicate(original.position);
+        assertViolations();
+    }
+
+    @Test
+    void findsTwoSubmissionsThatAreBothMarkedAsDuplicates() {
+        int[] submissions = {submitKey(9000), submitKey(9000)};
+        LogRecord original = publishKey(9000);
+        for (int submission : submissions) {
+            recording.onOutcome(submission, Outcome.markDuplicate(original.outcome), original.position, TIME_MILLIS);
+        }
+        assertViolations(Promise.ACKNOWLEDGED);
+    }
+
     @Test
     void findsARetryThatIsNotMarkedAsADuplicate() {
         submitKey(9000);

@@ -39,7 +39,7 @@ class HistoryCheckerTest {
             new Leg("EUR", 2, 9));
     private static final Transfer PAYMENT = Transfer.of(TransferId.of(2), "USD", 1, 2, 1);
 
-    private final ClientHistory history = new ClientHistory(false);
+    private ClientHistory history = new ClientHistory(false);
     private final List<LogEntry> log = new ArrayList<>();
 
     @BeforeEach
@@ -94,6 +94,29 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsDuplicateWithoutALogEntryOrALookup() {
+        recordDuplicate(EXCHANGE, EXCHANGE_POSITION);
+        assertViolation("a duplicate has its own position");
+        history.setLookupDuplicateCount(1);
+        assertThatCode(this::checkHistory).doesNotThrowAnyException();
+        recordDuplicate(EXCHANGE, EXCHANGE_POSITION);
+        assertViolation("a duplicate has its own position");
+    }
+
+    @Test
+    void detectsDuplicateOfAnOperationThatTheLibrarySentOnce() {
+        history = new ClientHistory(true);
+        log.clear();
+        recordCorrectHistory();
+        history.setLookupDuplicateCount(1);
+        long position = appendEntry(PAYMENT, Outcome.COMMITTED);
+        recordDuplicate(PAYMENT, position);
+        assertViolation("a duplicate repeats another submission");
+        history.recordResentDuplicate(position);
+        assertThatCode(this::checkHistory).doesNotThrowAnyException();
+    }
+
+    @Test
     void detectsReorderingOfUnansweredSubmissions() {
         Transfer second = Transfer.of(TransferId.of(3), "USD", 1, 2, 1);
         history.recordSubmission(0, PRINCIPAL, PAYMENT);
@@ -131,6 +154,12 @@ class HistoryCheckerTest {
     private void acknowledgeOperation(LedgerOperation operation, int outcome) {
         Submission submission = history.recordSubmission(0, PRINCIPAL, operation);
         history.recordResult(submission, createResult(operation, outcome, appendEntry(operation, outcome)));
+    }
+
+    private void recordDuplicate(LedgerOperation operation, long position) {
+        history.recordResult(
+                history.recordSubmission(0, PRINCIPAL, operation),
+                createResult(operation, Outcome.markDuplicate(Outcome.COMMITTED), position));
     }
 
     private long appendEntry(LedgerOperation operation, int outcome) {

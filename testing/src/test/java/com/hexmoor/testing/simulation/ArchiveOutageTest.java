@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.engine.rules.IdKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveOutageTest {
     private final StartedCluster cluster = new StartedCluster(Map.of(
@@ -31,10 +34,13 @@ class ArchiveOutageTest {
         assertThat(collectWarningsAfter(0, 60)).isEmpty();
     }
 
-    @Test
-    void oldRetriesDuringAnOutageDoNotStopFreshTransfers() {
+    /** A gateway refuses the retries of ordered ids. Those of unordered ids are sequenced until 256 of them wait. */
+    @ParameterizedTest
+    @CsvSource({"true, 0, 0", "false, 256, 999"})
+    void oldRetriesDuringAnOutageDoNotStopFreshTransfers(
+            boolean hasOrderedIds, long minWaitingCount, long maxWaitingCount) {
         List<LedgerOperation> old = LongStream.rangeClosed(1, 3000)
-                .mapToObj(id -> createPayment(id, AccountUniverse.PROBE_ACCOUNTS))
+                .mapToObj(number -> createPayment(number, hasOrderedIds, AccountUniverse.PROBE_ACCOUNTS))
                 .toList();
         submitGradually(old);
         cluster.requireFinished(SECOND);
@@ -44,7 +50,8 @@ class ArchiveOutageTest {
         submitGradually(old);
         SimulatedClient.Call fresh = cluster.workload
                 .submitOperations(
-                        cluster.workload.getAdmin(), List.of(createPayment(5000, AccountUniverse.FUNDED_ACCOUNTS)))
+                        cluster.workload.getAdmin(),
+                        List.of(createPayment(5000, hasOrderedIds, AccountUniverse.FUNDED_ACCOUNTS)))
                 .getFirst();
         assertThat(cluster.context.getScheduler().runUntil(fresh::isFinished, SECOND))
                 .isTrue();
@@ -53,14 +60,20 @@ class ArchiveOutageTest {
                         .replicas()
                         .getFirst()
                         .waitingCount())
-                .isLessThan(1000L);
+                .isBetween(minWaitingCount, maxWaitingCount);
+        assertThat(cluster.workload.getCalls().stream()
+                        .filter(call -> !call.isFinished())
+                        .count())
+                .as("retries that need the archive")
+                .isGreaterThanOrEqualTo(256);
 
         cluster.context.getCluster().getArchive().setFailureProbability(0);
         cluster.requireFinished(30 * SECOND);
     }
 
-    private static LedgerOperation createPayment(long id, List<Long> accounts) {
-        return Transfer.of(TransferId.of(id), "USD", accounts.getFirst(), accounts.getLast(), 1);
+    private static LedgerOperation createPayment(long number, boolean hasOrderedId, List<Long> accounts) {
+        TransferId id = hasOrderedId ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
+        return Transfer.of(id, "USD", accounts.getFirst(), accounts.getLast(), 1);
     }
 
     private void submitGradually(List<LedgerOperation> operations) {

@@ -61,6 +61,11 @@ final class FinalAudit {
                 .addCount(
                         "log.duplicates",
                         log.stream().filter(entry -> entry.result().duplicate()).count());
+        context.getHistory()
+                .setLookupDuplicateCount(context.getCluster().getConfig().nodes().stream()
+                        .map(node -> context.getCluster().getMachine(node.index()))
+                        .mapToLong(SimulatedMachine::countLookupDuplicates)
+                        .sum());
         HistoryChecker.checkHistory(context.getLedgers(), context.getHistory(), log);
         return log;
     }

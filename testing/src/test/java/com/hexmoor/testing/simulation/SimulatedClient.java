@@ -217,7 +217,11 @@ final class SimulatedClient {
         if (context.usesClientLibrary()) {
             orderIdsByLedgers.clear();
             connection = new LibraryConnection(
-                    cluster, context.getLedgers(), token, context.getHistory()::waiveConnectionOrder);
+                    cluster,
+                    context.getLedgers(),
+                    token,
+                    context.getHistory()::waiveConnectionOrder,
+                    context.getHistory()::recordResentDuplicate);
         } else {
             NodeConfig gateway = random.pickElement(cluster.getConfig().findNodes(Role.GATEWAY));
             connectionId = context.createConnectionId();
