@@ -35,11 +35,13 @@ final class FrameLookups {
         return itemIndex < scannedCount ? lookups[itemIndex] : null;
     }
 
-    /** Returns the first scanned item from fromIndex on that waits for no lookup and is to be admitted, or -1. */
+    /** Returns the first scanned item from fromIndex on that can be admitted or answered as a duplicate, or -1. */
     int findAdmissible(int fromIndex) {
         for (int index = fromIndex; index < scannedCount; index++) {
             RetryLookup lookup = lookups[index];
-            if (lookup == null || lookup.getState() == RetryLookup.State.ADMIT) {
+            if (lookup == null
+                    || lookup.getState() == RetryLookup.State.ADMIT
+                    || lookup.getState() == RetryLookup.State.DUPLICATE) {
                 return index;
             }
         }

@@ -194,7 +194,7 @@ final class RetryFilter {
         return Verdict.ANSWERED;
     }
 
-    /** Returns whether an operation that could be admitted is queued behind the next item of firstFrame. */
+    /** Returns whether an operation that could be admitted or answered is queued behind the next item of firstFrame. */
     private static boolean delaysAdmission(ClientConnection connection, QueuedFrame firstFrame) {
         FrameLookups first = firstFrame.getOrCreateLookups();
         for (QueuedFrame frame : connection.queuedFrames) {

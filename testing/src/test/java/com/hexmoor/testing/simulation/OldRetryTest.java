@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
@@ -13,6 +14,7 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -30,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldRetryTest {
     private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+    private static final String FRESH_PROMISE = "a fresh transfer commits during an outage";
+    private static final String RATE_PROMISE = "retries finish at the rate that the audit requires";
 
     private final StartedCluster cluster = new StartedCluster(Map.of(
             "archive_url", "file:/archive",
@@ -91,6 +95,47 @@ class OldRetryTest {
     }
 
     @Test
+    @ExpectedFailure(FRESH_PROMISE)
+    void retryAtTheStartOfAnOutageStallsNoFreshTransfer() {
+        checkDebitAfterRetry(2000, 0);
+    }
+
+    @Test
+    @ExpectedFailure(FRESH_PROMISE)
+    void retryOfAnUnsealedIdLateInAnOutageStallsNoFreshTransfer() {
+        checkDebitAfterRetry(400, 20 * SECOND);
+    }
+
+    @Test
+    void retryOfASealedIdLateInAnOutageStallsNoFreshTransfer() {
+        checkDebitAfterRetry(2000, 20 * SECOND);
+    }
+
+    @Test
+    void recentRetryWaitsAtMostASecondForAnotherOperationsSearch() {
+        fillArchive(true);
+        requireResults(submitFresh(1), SECOND);
+        checkWaitBehindHungSearch(createTransfer(lastNumber, 1));
+    }
+
+    @Test
+    void freshTransferWaitsAtMostASecondForAnotherOperationsSearch() {
+        fillArchive(true);
+        checkWaitBehindHungSearch(createTransfer(lastNumber + 2, 1));
+    }
+
+    @Test
+    @ExpectedFailure(RATE_PROMISE)
+    void retriesFromARemoteArchiveMeetTheAuditsDeadline() {
+        checkRetryRate(20 * MILLISECOND);
+    }
+
+    @Test
+    void retriesFromAnArchiveWithoutLatencyMeetTheAuditsDeadline() {
+        checkRetryRate(0);
+    }
+
+    @Test
     void aSlowRecordDelaysNoLaterTransferOfItsConnection() {
         fillArchive(false);
         archive.setCallNanos(3 * SECOND);
@@ -124,15 +169,7 @@ class OldRetryTest {
         SimulatedMachine restarted = cluster.getMachine("ledger-usd-1");
         restarted.losePower();
         restarted.start(NodeFactory::createNode);
-        scheduler.runFor(3 * SECOND);
-        for (int zone = 0; zone < 3; zone++) {
-            assertThat(cluster.getMachine("ledger-usd-" + zone)
-                            .getStatus()
-                            .replicas()
-                            .getFirst()
-                            .position())
-                    .isEqualTo(calls.getLast().getLastResult().position());
-        }
+        audit.waitForAgreement();
 
         archive.setFailureProbability(0);
         audit.auditCluster();
@@ -163,6 +200,56 @@ class OldRetryTest {
 
         assertThat(cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total"))
                 .isEqualTo(600);
+    }
+
+    /** Retries an archived debit outageNanos into an outage. The account's balance covers only one more debit. */
+    private void checkDebitAfterRetry(int laterTransferCount, long outageNanos) {
+        isOrdered = false;
+        long account = 4_000_000;
+        LedgerOperation original = Transfer.of(createId(1), "USD", account, PAYEE, 1);
+        requireResults(submitOperations(List.of(new AccountOpening("USD", account, 2, 0), original)), SECOND);
+        for (int count = 0; count < laterTransferCount; count += 100) {
+            requireResults(submitFresh(100), SECOND);
+            scheduler.runFor(SECOND / 4);
+        }
+        scheduler.runFor(12 * SECOND);
+        archive.setFailureProbability(1);
+        scheduler.runFor(outageNanos);
+        var retrier = new SimulatedClient(cluster.context, "admin", ClusterGenerator.ADMIN_TOKEN, 3000);
+        List<Call> retries = cluster.workload.submitOperations(retrier, List.of(original));
+        scheduler.runFor(SECOND);
+        assertThat(retries).noneMatch(Call::isFinished);
+
+        Call fresh = submitOperations(List.of(Transfer.of(createId(3), "USD", account, PAYEE, 1)))
+                .getFirst();
+        assertThat(scheduler.runUntil(fresh::isFinished, 25 * SECOND))
+                .as(FRESH_PROMISE)
+                .isTrue();
+        assertThat(fresh.getLastResult().isCommitted()).isTrue();
+    }
+
+    /** Submits operation behind the retry of an archived id, on a connection whose ids are all looked up. */
+    private void checkWaitBehindHungSearch(LedgerOperation operation) {
+        requireResults(submitOperations(createTransfers(1, 401)), SECOND);
+        archive.setFailureProbability(1);
+        archive.setCallNanos(10 * SECOND);
+        List<Call> calls = submitOperations(List.of(createTransfer(1400, 1), operation));
+
+        assertThat(scheduler.runUntil(calls.getLast()::isFinished, SECOND + 100 * MILLISECOND))
+                .as("a later operation waits at most 1 s")
+                .isTrue();
+        assertThat(calls.getFirst().isFinished()).isFalse();
+    }
+
+    /** The largest audit had 2,910,900 final retries for its deadline of 300 s. This requires the same rate. */
+    private void checkRetryRate(long archiveCallNanos) {
+        fillArchive(true);
+        archive.setCallNanos(archiveCallNanos);
+        List<Call> retries = submitOperations(createTransfers(1, 1501));
+        long timeoutNanos = 300 * SECOND * retries.size() / 2_910_900;
+        assertThat(scheduler.runUntil(cluster.workload::isFinished, timeoutNanos))
+                .as(RATE_PROMISE)
+                .isTrue();
     }
 
     private long countLoggedDuplicates() {
@@ -215,11 +302,14 @@ class OldRetryTest {
 
     /** Every third number gives a transfer on both ledgers. */
     private LedgerOperation createTransfer(long number, long amount) {
-        TransferId id = isOrdered ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
         Leg[] legs = Stream.of("USD", "EUR")
                 .limit(number % 3 == 0 ? 2 : 1)
                 .flatMap(ledger -> Stream.of(new Leg(ledger, PAYER, -amount), new Leg(ledger, PAYEE, amount)))
                 .toArray(Leg[]::new);
-        return Transfer.of(id, legs);
+        return Transfer.of(createId(number), legs);
+    }
+
+    private TransferId createId(long number) {
+        return isOrdered ? TransferId.of(number) : new TransferId(IdKeys.mix(number), IdKeys.mix(-number));
     }
 }
