@@ -28,7 +28,9 @@ final class LongRunScenarios {
         durationSeconds = Math.max(ResourceSampler.INTERVAL_COUNT, context.options.getDurationSeconds(600));
         int percent = context.options.idMemoryPercent;
         profile = new ScenarioContext.Profile(
-                percent == 0 ? Map.of() : Map.of("id_memory_percent", Integer.toString(percent)), 0, false);
+                Map.of("id_memory_percent", percent == 0 ? ScenarioCluster.UNSET : Integer.toString(percent)),
+                0,
+                false);
     }
 
     /** The control for {@link #stallLedger}: the same load with no fault. */

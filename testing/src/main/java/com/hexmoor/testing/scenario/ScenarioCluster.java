@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A temporary local cluster in which one ledger has its own nodes, and whose links may be delayed. */
 final class ScenarioCluster implements AutoCloseable {
+    /** The value that leaves a setting out of cluster.toml, even if a local cluster has its own default for it. */
+    static final String UNSET = "<unset>";
+
     private static final int HTTP_TIMEOUT_MILLIS = 5000;
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final List<String> BENCH_HEAP_OPTIONS =
@@ -59,8 +62,11 @@ final class ScenarioCluster implements AutoCloseable {
         keepsDirectory = options.keepsDirectory;
         var topology = new Topology(codes, options.ledgerNodeCount + 1, ClusterConfig.ZONE_COUNT, 3);
         directory = Files.createTempDirectory(options.parentDirectory, "hexmoor-scenario-");
-        config = isolateLedger(
-                LocalCluster.create(directory, topology, new Settings(settings)).getConfig());
+        ClusterConfig created =
+                LocalCluster.create(directory, topology, removeUnset(settings)).getConfig();
+        config = isolateLedger(created)
+                .withSettings(
+                        removeUnset(created.settings().withOverrides(settings).values()));
         ClusterToml.write(new ClusterFiles(directory).getClusterFile(), config);
         clientConfig = ClientConfig.load(new ClusterFiles(directory).getClientFile());
         proxy = roundTripMillis > 0 ? new DelayProxy() : null;
@@ -71,6 +77,12 @@ final class ScenarioCluster implements AutoCloseable {
             proxy.setRoundTripMillis(roundTripMillis);
             createProxiedLaunchers(proxy);
         }
+    }
+
+    private static Settings removeUnset(Map<String, String> settings) {
+        var values = new HashMap<>(settings);
+        values.values().removeIf(UNSET::equals);
+        return new Settings(values);
     }
 
     static void deleteTree(Path root) throws IOException {

@@ -51,7 +51,7 @@ final class ScenarioOptions {
 
     @Option(
             names = "--id-memory-percent",
-            description = "For stalled-ledger and steady-load: the reserved id budget; 0 keeps the default.")
+            description = "For stalled-ledger and steady-load: the reserved id budget; 0 is the default of init.")
     int idMemoryPercent;
 
     @Option(names = "--estimate", description = "For capacity: the rate of the first full run, instead of the probes.")

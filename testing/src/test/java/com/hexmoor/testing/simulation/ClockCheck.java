@@ -32,7 +32,11 @@ final class ClockCheck {
     /** Sets machine's clock up to a day ahead or behind, or right again. */
     void injectClockJump(SimulatedMachine machine) {
         RandomChoices random = context.getRandom();
-        machine.setClockOffsetMillis(random.drawLogUniform(1, 100_000_000) * random.drawInt(-1, 1));
+        setClockOffset(machine, random.drawLogUniform(1, 100_000_000) * random.drawInt(-1, 1));
+    }
+
+    void setClockOffset(SimulatedMachine machine, long offsetMillis) {
+        machine.setClockOffsetMillis(offsetMillis);
         if (machine.getConfig().role() == Role.SEQUENCER && machine.getClockOffsetMillis() != 0) {
             wrongSequencers.add(machine.getConfig().index());
         }

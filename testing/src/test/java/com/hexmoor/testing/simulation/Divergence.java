@@ -15,8 +15,8 @@ import java.util.List;
  * receives a different opening balance than its siblings. Only the comparison of state hashes can find that.
  */
 final class Divergence {
-    private static final long ACCOUNT = 3_000_000;
-    private static final long OPENING_BALANCE = 0x1234_5678_9ABC_DEF0L;
+    static final long ACCOUNT = 3_000_000;
+    static final long OPENING_BALANCE = 0x1234_5678_9ABC_DEF0L;
 
     private final SimulationContext context;
     private final SimulatedMachine target;

@@ -1,0 +1,16 @@
+# The memory check passed only with a local default (open)
+
+**Found by.** A model's independent review of the tests' history.
+
+**How it showed.** `stalled-ledger` allows 2% growth. With the id budget of `init` it [had measured 7.2%](stalled-ledgers.md), and it passed
+once `89d0572` gave local clusters a budget that is allocated at start.
+
+**Cause.** By default the id filters grow as ids arrive, up to their budget. The stall does not cause that growth.
+
+**The check.** `stalled-ledger` and `steady-load` again leave `id_memory_percent` unset, unless `--id-memory-percent` is given.
+
+**Why it is open.** Ids never expire, so a filter must grow, lose precision, or be allocated at start. The last was rejected by reading, for
+two reasons. A local cluster from 1.0.0 has no such setting and would allocate gigabytes after its upgrade. And a running node's budgets
+add up to more than their share after `ledger add`, so allocating them at once would exhaust the heap at that command. That must be fixed first.
+
+**Test.** `IdMemoryTest.defaultBudgetKeepsMemoryLevel` is an expected failure. Its control sets the budget.

@@ -1,0 +1,84 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** The replica in the gateway's zone cannot use the archive, while its siblings can. */
+class HungArchiveTest {
+    private final StartedCluster cluster = new StartedCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "checkpoint_interval_millis", "500",
+            "history_segment_bytes", "4096",
+            "history_local_bytes", "1"));
+    private final Scheduler scheduler = cluster.context.getScheduler();
+    private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
+
+    /** Applies a fault to the shared archive for the duration of one call from ledger-usd-0. */
+    private Runnable applyFault = () -> {};
+
+    @BeforeEach
+    void fillArchive() {
+        SimulatedMachine replica = cluster.getMachine("ledger-usd-0");
+        replica.crash();
+        cluster.context.getCluster().setNodeArchive(replica.getConfig().index(), createFaultyView());
+        replica.start(NodeFactory::createNode);
+        for (int round = 0; round < 20; round++) {
+            cluster.submitTransfers(100);
+            scheduler.runFor(SECOND / 4);
+        }
+        cluster.requireFinished(SECOND);
+        scheduler.runFor(15 * SECOND);
+    }
+
+    @Test
+    void queryLeavesAReplicaWhoseArchiveHangs() {
+        applyFault = () -> archive.setCallNanos(60 * SECOND);
+        requireArchivedPage();
+    }
+
+    @Test
+    void queryLeavesAReplicaWhoseArchiveFails() {
+        applyFault = () -> archive.setFailureProbability(1);
+        requireArchivedPage();
+    }
+
+    /** The reply must precede the client's timeout of 3 s. */
+    private void requireArchivedPage() {
+        var replies = new ArrayList<Reply>();
+        cluster.workload.getAdmin().sendRequestWithRetries(new Request.ReadLog(200, 1), replies::add);
+        assertThat(scheduler.runUntil(() -> !replies.isEmpty(), 2 * SECOND))
+                .as("a sibling answers the query")
+                .isTrue();
+        assertThat(replies).hasOnlyElementsOfType(Reply.Records.class);
+    }
+
+    private Archive createFaultyView() {
+        InvocationHandler handler = (_, method, arguments) -> {
+            applyFault.run();
+            try {
+                return ReflectionSupport.invokeMethod(method, archive, arguments);
+            } finally {
+                archive.setCallNanos(0);
+                archive.setFailureProbability(0);
+            }
+        };
+        return (Archive)
+                Proxy.newProxyInstance(Archive.class.getClassLoader(), new Class<?>[] {Archive.class}, handler);
+    }
+}

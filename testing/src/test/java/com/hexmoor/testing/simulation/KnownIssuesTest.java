@@ -1,0 +1,145 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Known issues of ordering and execution. Each expected failure is followed by its control, which omits the trigger. */
+class KnownIssuesTest {
+    private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+    private static final long NEW_ACCOUNT = 4_000_000;
+    private static final String READ_PROMISE = "a read equals serial execution";
+    private static final String COMMIT_PROMISE = "a valid transfer commits";
+
+    private final StartedCluster cluster = new StartedCluster(Map.of());
+    private final Scheduler scheduler = cluster.context.getScheduler();
+    private final Transfer payment = Transfer.of(TransferId.of(1), "USD", PAYER, PAYEE, 1);
+
+    @Test
+    @ExpectedFailure(READ_PROMISE)
+    void divergedReplicaGivesNoWrongAnswer() {
+        checkReadAfterDivergence("ledger-usd-0");
+    }
+
+    @Test
+    void divergedReplicaOutsideTheGatewaysZoneGivesNoWrongAnswer() {
+        checkReadAfterDivergence("ledger-usd-2");
+    }
+
+    @Test
+    @ExpectedFailure(COMMIT_PROMISE)
+    void dependentTransferCommitsWhileAnotherLedgerIsLost() {
+        checkDebitBehindWaitingCredit(0);
+    }
+
+    @Test
+    void fundedTransferCommitsWhileAnotherLedgerIsLost() {
+        checkDebitBehindWaitingCredit(5);
+    }
+
+    @Test
+    @ExpectedFailure(COMMIT_PROMISE)
+    void twoSequencersCommitAfterOneOfThemRestarts() {
+        cluster.getMachine("sequencer-0").crash();
+        scheduler.runFor(5 * SECOND);
+        cluster.getMachine("sequencer-1").crash();
+        cluster.getMachine("sequencer-1").start(NodeFactory::createNode);
+        requireCommit(payment);
+    }
+
+    @Test
+    void twoSequencersCommit() {
+        cluster.getMachine("sequencer-0").crash();
+        scheduler.runFor(5 * SECOND);
+        requireCommit(payment);
+    }
+
+    @Test
+    @ExpectedFailure(COMMIT_PROMISE)
+    void twoWrongClocksExpireNoTransfer() {
+        checkExpiryAfterClockJumps(2);
+    }
+
+    @Test
+    void oneWrongClockExpiresNoTransfer() {
+        checkExpiryAfterClockJumps(1);
+    }
+
+    private void checkReadAfterDivergence(String nodeId) {
+        new Divergence(cluster.context, cluster.getMachine(nodeId)).alterOpening(cluster.workload, 0);
+        cluster.requireFinished(SECOND);
+
+        var page = (Reply.Accounts) new FinalAudit(cluster.context, cluster.workload.getAdmin())
+                .sendRequests(List.of(new Request.ListAccounts(Request.LATEST, 0, Divergence.ACCOUNT, 1, "")))
+                .getFirst();
+        assertThat(page.accounts().getFirst().balance()).as(READ_PROMISE).isEqualTo(Divergence.OPENING_BALANCE);
+    }
+
+    /** Debits 5 from a USD account whose credit of 5 waits for EUR. */
+    private void checkDebitBehindWaitingCredit(long openingBalance) {
+        submitOperation(new AccountOpening("USD", NEW_ACCOUNT, openingBalance, 0));
+        cluster.requireFinished(SECOND);
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::pause);
+        submitOperation(Transfer.of(
+                TransferId.of(2),
+                new Leg("USD", PAYER, -5),
+                new Leg("USD", NEW_ACCOUNT, 5),
+                new Leg("EUR", PAYER, -5),
+                new Leg("EUR", PAYEE, 5)));
+        scheduler.runFor(100 * MILLISECOND);
+        assertThat(cluster.getMachine("ledger-usd-0")
+                        .getStatus()
+                        .replicas()
+                        .getFirst()
+                        .waitingCount())
+                .isOne();
+
+        requireCommit(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5));
+    }
+
+    private void checkExpiryAfterClockJumps(int wrongClockCount) {
+        for (int zone = 0; zone < wrongClockCount; zone++) {
+            cluster.context
+                    .getClockCheck()
+                    .setClockOffset(
+                            cluster.getMachine("sequencer-" + zone),
+                            Duration.ofDays(1).toMillis());
+        }
+        scheduler.runFor(5 * SECOND);
+        Instant now = Instant.ofEpochMilli(cluster.context.getClockCheck().getTrueEpochMillis());
+        requireCommit(payment.withExpiry(now.plus(Duration.ofHours(1))));
+    }
+
+    private void requireCommit(Transfer transfer) {
+        Call call = submitOperation(transfer);
+        assertThat(scheduler.runUntil(call::isFinished, 30 * SECOND)
+                        && call.getLastResult().isCommitted())
+                .as("%s: %s", COMMIT_PROMISE, call.getLastResult())
+                .isTrue();
+    }
+
+    private Call submitOperation(LedgerOperation operation) {
+        return cluster.workload
+                .submitOperations(cluster.workload.getAdmin(), List.of(operation))
+                .getFirst();
+    }
+}
