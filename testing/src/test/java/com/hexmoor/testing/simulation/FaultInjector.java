@@ -89,8 +89,10 @@ final class FaultInjector {
     }
 
     /** Schedules {@link FileFaults} within durationNanos, under the same limit on damaged zones. */
-    void scheduleFileFaults(long durationNanos, long seed) {
-        new FileFaults(context, supervisor, damage, seed).scheduleFaults(durationNanos);
+    FileFaults scheduleFileFaults(long durationNanos, long seed) {
+        var fileFaults = new FileFaults(context, supervisor, damage, seed);
+        fileFaults.scheduleFaults(durationNanos);
+        return fileFaults;
     }
 
     /** Ends every fault, and injects no more. Damaged data stays damaged. */

@@ -36,18 +36,22 @@ final class FileFaults {
     private final Supervisor supervisor;
     private final DiskDamage damage;
     private final RandomChoices random;
+    private final int initialLedgerCount;
+    private boolean isEnabled;
 
     /** It has a random source of its own, which leaves the seed's other draws unchanged. */
     FileFaults(SimulationContext context, Supervisor supervisor, DiskDamage damage, long seed) {
         this.context = context;
         this.supervisor = supervisor;
         this.damage = damage;
+        initialLedgerCount = context.getLedgers().getCodes().size();
         random = new RandomChoices(new SplittableRandom(seed ^ SEED_SALT).split());
     }
 
     /** Most runs get none, because latent damage keeps every later disk fault of that role in one zone. */
     void scheduleFaults(long durationNanos) {
-        if (!random.drawChance(0.35)) {
+        isEnabled = random.drawChance(0.35);
+        if (!isEnabled) {
             return;
         }
         List<Fault> enabledFaults = random.shuffleElements(List.of(Fault.values()))
@@ -63,6 +67,20 @@ final class FileFaults {
                 SimulatedDisk earlier = machine.getDisk().copy();
                 context.getScheduler().schedule(ageNanos, () -> injectFault(fault, machine, earlier));
             });
+        }
+    }
+
+    /** On a healed cluster that has had these faults, runs a {@link LateOutcomeFault} between its first two ledgers. */
+    void runLateOutcomeFault(Workload workload) {
+        int ledger = random.drawInt(0, 1);
+        List<SimulatedMachine> candidates = context.findMachines(node -> damage.isDamageable(node)
+                && node.ledgers().contains(ledger)
+                && !node.ledgers().contains(1 - ledger));
+        if (isEnabled && initialLedgerCount > 1 && !candidates.isEmpty()) {
+            SimulatedMachine machine = random.pickElement(candidates);
+            Fault fault = random.pickElement(List.of(Fault.STALE_FILE, Fault.CUT_AT_BLOCK));
+            new LateOutcomeFault(context, workload, random)
+                    .runFault(machine, ledger, 1 - ledger, earlier -> injectFault(fault, machine, earlier));
         }
     }
 

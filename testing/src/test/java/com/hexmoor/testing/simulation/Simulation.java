@@ -20,6 +20,7 @@ final class Simulation {
     /** About a hundred times the mean of a run. */
     private static final long MAX_EVENT_COUNT = 5_000_000;
 
+    private final long seed;
     private final RandomChoices random;
     private final Scenario scenario;
     private final SimulationContext context;
@@ -32,8 +33,12 @@ final class Simulation {
     private final ArchiveFaults archiveFaults;
     private final CongestionFaults congestion;
 
+    /** Null unless the scenario has random faults. */
+    private @Nullable FileFaults fileFaults;
+
     /** forcedScenario and settingOverrides replace what the seed draws. */
     Simulation(long seed, @Nullable Scenario forcedScenario, Map<String, String> settingOverrides) {
+        this.seed = seed;
         random = new RandomChoices(new SplittableRandom(seed).split());
         scenario = Objects.requireNonNullElse(forcedScenario, Scenario.drawScenario(random));
         archiveRandom = ArchiveFaults.createRandom(seed);
@@ -68,6 +73,9 @@ final class Simulation {
             supervisor.restoreAll();
             reconfiguration.requireFinished();
             requireFinished("a healed cluster finishes every operation");
+            if (fileFaults != null) {
+                fileFaults.runLateOutcomeFault(workload);
+            }
             congestion.runPublisherChangesIfDrawn();
             // The cluster must also take new work, on state that went through recovery.
             workload.scheduleTraffic(random.drawInt(5, 60), 50 * MILLISECOND);
@@ -117,6 +125,7 @@ final class Simulation {
             new Outage(context, supervisor, workload).runOutage(trafficNanos);
         } else if (scenario == Scenario.RANDOM_FAULTS) {
             faults.scheduleFaults(trafficNanos);
+            fileFaults = faults.scheduleFileFaults(trafficNanos, seed);
             reconfiguration.scheduleChanges(trafficNanos);
             archiveFaults.scheduleFaults(trafficNanos);
             congestion.scheduleFaults(trafficNanos);
