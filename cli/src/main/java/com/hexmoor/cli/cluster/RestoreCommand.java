@@ -91,7 +91,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--accept-data-loss",
-            description = "Restore an older position if missing or damaged objects hide the latest one.")
+            description =
+                    "Restore an older position if missing or damaged objects hide the latest one, and use a snapshot whose id files are lost.")
     boolean acceptsDataLoss;
 
     @Override
@@ -203,7 +204,8 @@ public final class RestoreCommand implements Callable<Integer> {
             Archives.prepareStore(cluster, files.directory());
             Archive target = openTarget(cluster, files);
             printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive");
-            long timeMillis = backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId);
+            long timeMillis =
+                    backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId, this::acceptLostIds);
             printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
             return cluster;
         });
@@ -226,6 +228,19 @@ public final class RestoreCommand implements Callable<Integer> {
         if (shortfall != null) {
             printProgress(shortfall);
         }
+    }
+
+    private boolean acceptLostIds(String key, boolean canRebuild) {
+        String loss = "archive object " + key + " is missing or damaged";
+        if (!acceptsDataLoss && !canRebuild) {
+            throw new IllegalArgumentException(
+                    loss + ", and so is older history; recover the objects and try again, or give --accept-data-loss");
+        }
+        printProgress(loss
+                + (acceptsDataLoss
+                        ? ", so retries of its ids will be refused"
+                        : ", so the new cluster rebuilds it from older history"));
+        return acceptsDataLoss;
     }
 
     private UUID findSourceId() {

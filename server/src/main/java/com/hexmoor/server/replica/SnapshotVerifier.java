@@ -26,12 +26,7 @@ public final class SnapshotVerifier {
      */
     public static void verifySnapshot(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
-        Map<String, FileEntry> checkpoints = selectFiles(manifest, ReplicaPart.CHECKPOINTS);
-        var metadata = Checkpointer.Metadata.decode(new CheckpointReader(owner, (_, _, _, _) -> {})
-                .readChain(
-                        location,
-                        List.copyOf(checkpoints.keySet()),
-                        name -> openFile.apply(Objects.requireNonNull(checkpoints.get(name)))));
+        Checkpointer.Metadata metadata = readMetadata(location, owner, manifest, openFile);
         if (metadata.historyPosition() != manifest.checkpointPosition()
                 || metadata.decidedPosition() != manifest.decidedPosition()) {
             throw new CorruptDataException(
@@ -48,6 +43,22 @@ public final class SnapshotVerifier {
                 location, owner, createOpener(manifest, ReplicaPart.HISTORY, openFile), metadata.historyPosition());
         history.verifySealedSegments();
         history.verifyUnsealedRecords(metadata.decodeUndecidedPositions()::contains);
+    }
+
+    /** Returns the id index's manifest in the snapshot's checkpoint. The parameters are those of {@link #verifySnapshot}. */
+    public static byte[] readIdManifest(
+            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        return readMetadata(location, owner, manifest, openFile).idManifest();
+    }
+
+    private static Checkpointer.Metadata readMetadata(
+            String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        Map<String, FileEntry> checkpoints = selectFiles(manifest, ReplicaPart.CHECKPOINTS);
+        return Checkpointer.Metadata.decode(new CheckpointReader(owner, (_, _, _, _) -> {})
+                .readChain(
+                        location,
+                        List.copyOf(checkpoints.keySet()),
+                        name -> openFile.apply(Objects.requireNonNull(checkpoints.get(name)))));
     }
 
     private static Function<String, @Nullable DiskFile> createOpener(

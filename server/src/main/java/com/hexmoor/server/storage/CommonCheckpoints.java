@@ -11,6 +11,8 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * One ledger's accounts in the archive, exactly as they were after the positions at which every ledger takes such a
@@ -22,8 +24,13 @@ public final class CommonCheckpoints {
 
     public static final String SUFFIX = ".accounts";
 
+    private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}" + Pattern.quote(SUFFIX));
+
     private final Archive archive;
     private final String root;
+
+    /** The checkpoint that was read last, if that succeeded. */
+    private volatile long intactPosition;
 
     public CommonCheckpoints(Archive archive, String ledgerCode) {
         this.archive = archive;
@@ -39,15 +46,36 @@ public final class CommonCheckpoints {
     public long findAtOrBefore(long position) {
         String lastKey = getKey(position, SUFFIX);
         for (String directory : listNames(root).reversed()) {
-            if ((root + directory).compareTo(lastKey) <= 0) {
+            if (directory.matches("[0-9a-f]{8}/") && (root + directory).compareTo(lastKey) <= 0) {
                 for (String name : listNames(root + directory).reversed()) {
-                    if (name.endsWith(SUFFIX) && parsePosition(name) <= position) {
+                    if (NAME.matcher(name).matches() && parsePosition(name) <= position) {
                         return parsePosition(name);
                     }
                 }
             }
         }
         return 0;
+    }
+
+    /** Like {@link #findAtOrBefore}, but skips each damaged checkpoint, and passes its key to onDamage. */
+    public long findIntactAtOrBefore(long position, Consumer<String> onDamage) {
+        long candidate = findAtOrBefore(position);
+        while (candidate != intactPosition) {
+            try {
+                readAccounts(candidate, (_, _, _, _) -> {});
+                break;
+            } catch (ArchiveException failure) {
+                if (failure.getKind() != ArchiveException.Kind.MISSING) {
+                    throw failure;
+                }
+                // A checkpoint may also have been deleted since the listing.
+                if (failure.getCause() instanceof CorruptDataException) {
+                    onDamage.accept(getKey(candidate, SUFFIX));
+                }
+                candidate = findAtOrBefore(candidate - 1);
+            }
+        }
+        return candidate;
     }
 
     /**
@@ -59,11 +87,13 @@ public final class CommonCheckpoints {
             return BigInteger.ZERO;
         }
         String key = getKey(position, SUFFIX);
+        intactPosition = 0;
         try (var file = ArchiveCache.openSequential(archive, key)) {
             var metadata = new ByteReader(CheckpointStore.readFile(file, key, 1, visitor));
             if (!metadata.readString().equals(key)) {
                 throw new CorruptDataException("the object is of another ledger or position");
             }
+            intactPosition = position;
             return new BigInteger(metadata.readSizedBytes());
         } catch (CorruptDataException cause) {
             throw new ArchiveException(ArchiveException.Kind.MISSING, key, cause);

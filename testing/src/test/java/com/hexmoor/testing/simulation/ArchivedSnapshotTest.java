@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +96,52 @@ class ArchivedSnapshotTest {
                 .doesNotContain(abandonedKey)
                 .filteredOn(siblingKeys::contains)
                 .hasSize(2);
+    }
+
+    @Test
+    void restoreUsesTheOlderSnapshotIfTheNewerNeedsALostIdFile() {
+        var old = new DamageCluster(Map.of(
+                "archive_url",
+                "file:/archive",
+                "archive_interval_millis",
+                "200",
+                "common_checkpoint_positions",
+                "256",
+                "id_partition_positions",
+                "256"));
+        for (long firstId = 1; firstId < 2200; firstId += 100) {
+            old.started.workload.submitOperations(
+                    old.started.workload.getAdmin(),
+                    LongStream.range(firstId, firstId + 100)
+                            .<LedgerOperation>mapToObj(id -> Transfer.of(
+                                    TransferId.of(id),
+                                    "USD",
+                                    AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                                    AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                                    1))
+                            .toList());
+            old.runFor(5);
+        }
+        SimulatedArchive source = old.context.getCluster().getArchive();
+        assertThat(restoreSnapshot(source).endPosition()).isGreaterThan(2000);
+
+        assertThat(source.getObjects()
+                        .keySet()
+                        .removeIf(key -> key.contains("/ids/") && key.contains("-%016x".formatted(1280))))
+                .isTrue();
+
+        assertThat(restoreSnapshot(source).endPosition()).isBetween(1000L, 1280L);
+    }
+
+    private SnapshotManifest restoreSnapshot(SimulatedArchive source) {
+        var target = new SimulatedArchive(cluster.context.getRandom().source());
+        new ClusterBackup(source)
+                .copyImages(
+                        target,
+                        4096,
+                        "file:/old",
+                        cluster.context.getCluster().getConfig().clusterId());
+        return readManifest(target, "ledgers/USD/restore/snapshot/");
     }
 
     private void advancePosition(long position) {

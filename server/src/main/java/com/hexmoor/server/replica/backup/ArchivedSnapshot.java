@@ -14,6 +14,7 @@ import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.SplitObject;
+import com.hexmoor.server.storage.ids.ArchivedIdCheck;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,18 @@ record ArchivedSnapshot(Archive archive, String directory) {
         }
         ChecksummedObjects.write(
                 archive, directory + MANIFEST_NAME, snapshot.manifest().encode(new ByteWriter()));
+    }
+
+    /** Returns the key of a lost id file that this snapshot omits, or null. Throws CorruptDataException if it is damaged. */
+    @Nullable
+    String findLostIdFile(SnapshotManifest manifest, String ledgerCode) {
+        byte[] idManifest = SnapshotVerifier.readIdManifest(directory, getOwner(), manifest, this::openFile);
+        return new ArchivedIdCheck(
+                        archive,
+                        ledgerCode,
+                        idManifest,
+                        name -> archive.readAll(getKey(new FileEntry(ReplicaPart.IDS, name, 0, false))))
+                .findLostKey();
     }
 
     void delete() {

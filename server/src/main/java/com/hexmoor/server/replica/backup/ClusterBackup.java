@@ -20,6 +20,12 @@ public final class ClusterBackup {
         <T, R> List<R> mapItems(List<T> items, Function<T, R> function);
     }
 
+    /** Decides about a snapshot that needs a lost id file. Several threads may call it. */
+    public interface LostIdHandler {
+        /** Returns whether to use it anyway. If canRebuild, an older snapshot or the whole history gives the lost ids. */
+        boolean acceptLoss(String key, boolean canRebuild);
+    }
+
     private final Mapper mapper;
     private final ArchivedState state;
     private final long position;
@@ -105,8 +111,12 @@ public final class ClusterBackup {
      * backup by sourceUrl and sourceId, and read the newest records in pieces of about pieceBytes.
      */
     public long copyImages(Archive target, int pieceBytes, String sourceUrl, UUID sourceId) {
+        return copyImages(target, pieceBytes, sourceUrl, sourceId, (_, _) -> false);
+    }
+
+    public long copyImages(Archive target, int pieceBytes, String sourceUrl, UUID sourceId, LostIdHandler lostIds) {
         List<LedgerBackup.CopiedSnapshot> snapshots =
-                mapper.mapItems(ledgers, ledger -> ledger.startImage(target, position, pieceBytes));
+                mapper.mapItems(ledgers, ledger -> ledger.startImage(target, position, pieceBytes, lostIds));
         List<LongSupplier> recordCopies = snapshots.stream()
                 .flatMap(snapshot -> snapshot.recordCopies().stream())
                 .toList();

@@ -58,9 +58,9 @@ final class LedgerBackup {
      * Copies to target the snapshot of a cluster that continues after position. Its replicas read the later records in
      * pieces of about pieceBytes.
      */
-    CopiedSnapshot startImage(Archive target, long position, int pieceBytes) {
+    CopiedSnapshot startImage(Archive target, long position, int pieceBytes, ClusterBackup.LostIdHandler lostIds) {
         var image = new RestoreImage(target, ledgerCode);
-        SnapshotManifest snapshot = copySnapshot(image, position);
+        SnapshotManifest snapshot = copySnapshot(image, position, lostIds);
         // The replicas seal and upload the later history and ids again as they execute it.
         long inheritedPosition = snapshot == null ? 0 : snapshot.endPosition();
         var boundaries = new ArrayList<>(List.of(snapshot == null ? 0 : snapshot.decidedPosition(), position));
@@ -75,11 +75,16 @@ final class LedgerBackup {
     }
 
     /** Copies the newest intact snapshot that ends before position, and returns its manifest, or null. */
-    private @Nullable SnapshotManifest copySnapshot(RestoreImage image, long position) {
+    private @Nullable SnapshotManifest copySnapshot(
+            RestoreImage image, long position, ClusterBackup.LostIdHandler lostIds) {
         for (ArchivedSnapshot snapshot : ArchivedSnapshot.listSnapshots(source, ledgerCode)) {
             try {
                 SnapshotManifest manifest = snapshot.readManifest();
                 if (manifest != null && manifest.endPosition() < position) {
+                    String lostKey = snapshot.findLostIdFile(manifest, ledgerCode);
+                    if (lostKey != null && !lostIds.acceptLoss(lostKey, history.hasAllSegments())) {
+                        continue;
+                    }
                     image.getSnapshot().upload(snapshot.openFiles(manifest));
                     return manifest;
                 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveReceipts {
     public static final String RECEIPT_SUFFIX = ".receipt";
 
+    /** A copy of a confirmed receipt. An uploader never writes it, so neither a late write nor a damaged read undoes it. */
+    private static final String CONFIRMATION_SUFFIX = ".confirmation";
+
     public enum State {
         /** No second node has confirmed an object yet. */
         PENDING,
@@ -131,8 +134,12 @@ public final class ArchiveReceipts {
         if (receipt != null && receipt.isConfirmed) {
             return receipt.hash.equals(hash) && restoreObject(key, file, hash);
         }
-        // The receipt was lost, and the other nodes may have deleted their files, so an equal object suffices.
-        return archive(key, file, true) || hash.equals(hashObject(key));
+        // The confirmation was lost, and the other nodes may have deleted their files, so this node repeats it.
+        if (!restoreObject(key, file, hash)) {
+            return false;
+        }
+        writeReceipt(key, new Receipt(hash, nodeId, true));
+        return true;
     }
 
     private boolean restoreObject(String key, DiskFile file, Hash agreedHash) {
@@ -143,23 +150,30 @@ public final class ArchiveReceipts {
         return agreedHash.equals(hashObject(key));
     }
 
-    /** Returns null if the receipt is absent or damaged. */
+    /** Returns null if the receipt and its copy are absent or damaged. */
     private @Nullable Receipt readReceipt(String key) {
-        ByteReader in = ChecksummedObjects.read(archive, key + RECEIPT_SUFFIX);
+        Receipt receipt = readCopy(key + RECEIPT_SUFFIX);
+        Receipt confirmed = receipt != null && receipt.isConfirmed ? receipt : readCopy(key + CONFIRMATION_SUFFIX);
+        return confirmed != null ? confirmed : receipt;
+    }
+
+    private @Nullable Receipt readCopy(String receiptKey) {
+        ByteReader in = ChecksummedObjects.read(archive, receiptKey);
         return in == null
                 ? null
                 : new Receipt(new Hash(in.readVarint(), in.readLong()), in.readString(), in.readBoolean());
     }
 
     private void writeReceipt(String key, Receipt receipt) {
-        ChecksummedObjects.write(
-                archive,
-                key + RECEIPT_SUFFIX,
-                new ByteWriter()
-                        .writeVarint(receipt.hash.size)
-                        .writeLong(receipt.hash.checksums)
-                        .writeString(receipt.uploaderId)
-                        .writeBoolean(receipt.isConfirmed));
+        ByteWriter payload = new ByteWriter()
+                .writeVarint(receipt.hash.size)
+                .writeLong(receipt.hash.checksums)
+                .writeString(receipt.uploaderId)
+                .writeBoolean(receipt.isConfirmed);
+        ChecksummedObjects.write(archive, key + RECEIPT_SUFFIX, payload);
+        if (receipt.isConfirmed) {
+            ChecksummedObjects.write(archive, key + CONFIRMATION_SUFFIX, payload);
+        }
     }
 
     /** Returns null if the object is missing. */

@@ -190,6 +190,17 @@ public final class ArchivedHistory {
         return findSegment(throughPosition + 1);
     }
 
+    /** Returns whether no segment before the last is missing. It lists all of them. */
+    public boolean hasAllSegments() {
+        findSegments();
+        return segmentCount
+                == listNames(segmentDirectory).stream()
+                        .filter(name -> name.endsWith("/"))
+                        .flatMap(subdirectory -> listNames(segmentDirectory + subdirectory).stream())
+                        .filter(name -> SEGMENT_NAME.matcher(name).matches() && parseNumber(name, 0) < segmentCount)
+                        .count();
+    }
+
     /** Returns, in order, the positions between afterPosition and beforePosition at which a segment ends. */
     public List<Long> listSegmentEnds(long afterPosition, long beforePosition) {
         return LongStream.range(countSegments(afterPosition), segmentCount)

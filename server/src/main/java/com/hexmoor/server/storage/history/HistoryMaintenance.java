@@ -116,7 +116,11 @@ public final class HistoryMaintenance {
     }
 
     public long getArchiveLagNanos() {
-        return archiveJobs == null ? 0 : archiveJobs.tail.getLagNanos(runtime.getNanoTime());
+        return archiveJobs == null
+                ? 0
+                : Math.max(
+                        archiveJobs.tail.getLagNanos(runtime.getNanoTime()),
+                        archiveJobs.segments.getStallNanos(runtime.getNanoTime()));
     }
 
     public long getDamagedObjectCount() {

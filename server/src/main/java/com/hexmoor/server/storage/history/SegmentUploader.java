@@ -28,6 +28,12 @@ final class SegmentUploader {
     /** The segments that some replica has uploaded, confirmed or not. */
     private SegmentPrefix uploaded;
 
+    /** The segments that this replica has seen confirmed. It confirms them again alone, as its siblings may have deleted them. */
+    private volatile long agreedCount;
+
+    /** When no segment waited, or the last one was confirmed. */
+    private long lastProgressNanos;
+
     private boolean isBusy;
     private long nextStepNanos;
 
@@ -48,10 +54,16 @@ final class SegmentUploader {
         return uploaded;
     }
 
+    /** Returns for how long sealed segments have waited without any confirmation. */
+    long getStallNanos(long nowNanos) {
+        return wasIdle ? 0 : nowNanos - lastProgressNanos;
+    }
+
     long doWork(long nowNanos) {
         SegmentPrefix archived = store.archived;
         long sealedCount = store.sealed.segmentCount();
         waitStartNanos = wasIdle ? nowNanos : waitStartNanos;
+        lastProgressNanos = wasIdle ? nowNanos : lastProgressNanos;
         nextStepNanos = wasIdle && archived.segmentCount() < sealedCount ? 0 : nextStepNanos;
         wasIdle = archived.segmentCount() == sealedCount;
         if (isBusy || sealedCount == 0) {
@@ -84,6 +96,7 @@ final class SegmentUploader {
         uploaded = step.uploaded;
         if (!step.archived.equals(store.archived)) {
             context.history.setArchived(step.archived);
+            lastProgressNanos = nowNanos;
         }
         switch (step.finding) {
             case NONE -> {}
@@ -95,6 +108,7 @@ final class SegmentUploader {
             case LOST_RECEIPT -> {
                 context.reportFailure(
                         "archive_failed", "a confirmed receipt is gone, so all local segments are checked");
+                agreedCount = Math.max(agreedCount, store.archived.segmentCount());
                 context.history.resetArchived();
                 uploaded = store.archived;
                 nextStepNanos = 0;
@@ -154,6 +168,10 @@ final class SegmentUploader {
                 }
                 return mayUpload;
             });
+            if (state == ArchiveReceipts.State.PENDING && number < agreedCount && mayUpload) {
+                segment.verifyBlocks();
+                state = context.receipts.verify(getKey(number), file) ? ArchiveReceipts.State.CONFIRMED : state;
+            }
             switch (state) {
                 // Local damage, which a repair resolves, is the likely cause.
                 case CONFLICT -> segment.verifyBlocks();

@@ -6,6 +6,8 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -25,10 +27,14 @@ final class IdArchive {
     private final Archive archive;
     private final ArchiveReceipts receipts;
     private final IdDirectory directory;
+    private final String ledgerCode;
     private final String keyPrefix;
     private final int replicaRank;
     private final AtomicLong damagedCount = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> unloggedFailure = new AtomicReference<>();
+    /** The partitions that this replica has uploaded, and that wait for a sibling which has built an equal file. */
+    private final Set<SealedName> pendingNames = ConcurrentHashMap.newKeySet();
+
     private long nextLogNanos;
 
     IdArchive(NodeRuntime runtime, Archive archive, int ledger, IdDirectory directory) {
@@ -36,7 +42,8 @@ final class IdArchive {
         this.archive = archive;
         this.directory = directory;
         receipts = new ArchiveReceipts(archive, runtime.getSelf().id());
-        keyPrefix = "ledgers/" + runtime.getCluster().ledgers().get(ledger) + "/ids/";
+        ledgerCode = runtime.getCluster().ledgers().get(ledger);
+        keyPrefix = getKeyPrefix(ledgerCode);
         replicaRank = runtime.getCluster().findReplicas(ledger).indexOf(runtime.getSelf());
     }
 
@@ -73,8 +80,40 @@ final class IdArchive {
             if (state == ArchiveReceipts.State.CONFLICT) {
                 checkFile(name, file);
             }
+            if (state == ArchiveReceipts.State.PENDING && mayUpload) {
+                pendingNames.add(name);
+            } else {
+                pendingNames.remove(name);
+            }
             return state == ArchiveReceipts.State.CONFIRMED;
         });
+    }
+
+    /** Returns the number of uploaded partitions that wait only for a sibling. It does not block. */
+    int getPendingCount() {
+        return pendingNames.size();
+    }
+
+    /** Returns false if the object is missing, or the archive fails. */
+    boolean hasObject(SealedName name) {
+        try {
+            return archive.getSize(getKey(name)) != Archive.ABSENT;
+        } catch (ArchiveException exception) {
+            return false;
+        }
+    }
+
+    /** Uploads the local copy of an archived file if its object is missing, and returns false if that must be tried again. */
+    boolean uploadIfMissing(SealedName name) {
+        IdFile local = directory.openIfPresent(name.text());
+        return local == null
+                || tryWithFile(local, file -> {
+                    if (archive.getSize(getKey(name)) != Archive.ABSENT) {
+                        return true;
+                    }
+                    checkFile(name, file);
+                    return name.isPartition() ? receipts.verify(getKey(name), file.handle) : verifyObject(name, file);
+                });
     }
 
     /** Deletes an archived file if the archive still holds it, and returns whether it did. */
@@ -150,9 +189,17 @@ final class IdArchive {
         }
     }
 
-    /** A directory for each 2^32 positions keeps listings short. */
     String getKey(SealedName name) {
-        return "%s%08x/%s".formatted(keyPrefix, name.getLastPosition() >>> Integer.SIZE, name.text());
+        return getKey(ledgerCode, name);
+    }
+
+    /** A directory for each 2^32 positions keeps listings short. */
+    static String getKey(String ledgerCode, SealedName name) {
+        return "%s%08x/%s".formatted(getKeyPrefix(ledgerCode), name.getLastPosition() >>> Integer.SIZE, name.text());
+    }
+
+    private static String getKeyPrefix(String ledgerCode) {
+        return "ledgers/" + ledgerCode + "/ids/";
     }
 
     private static void checkFile(SealedName name, IdFile file) {

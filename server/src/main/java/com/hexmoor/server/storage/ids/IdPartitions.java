@@ -78,6 +78,9 @@ final class IdPartitions {
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
             histograms.put(in.readVarint(), PartitionHistogram.decode(in, intervalLimit, directory.hasher));
         }
+        for (int remaining = in.hasRemaining() ? in.readCount() : 0; remaining > 0; remaining--) {
+            randomDomains.put(in.readLong(), in.readVarint());
+        }
         if (manifest.isVersion2) {
             // A file has keys of one hash, so the open partitions start again without their runs.
             histograms.values().forEach(histogram -> extendLocalIntervals(histogram.listIntervals()));
@@ -97,6 +100,9 @@ final class IdPartitions {
                     version2Intervals.encode(out);
                     out.writeVarint(histograms.size());
                     histograms.forEach((number, histogram) -> histogram.encode(out.writeVarint(number)));
+                    out.writeVarint(randomDomains.size());
+                    randomDomains.forEach(
+                            (domain, lastNumber) -> out.writeLong(domain).writeVarint(lastNumber));
                 },
                 onEncoded);
     }

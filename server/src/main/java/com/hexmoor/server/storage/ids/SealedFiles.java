@@ -37,6 +37,7 @@ final class SealedFiles {
     private final IdDirectory directory;
     private final @Nullable IdArchive archive;
     private final StorageQueue queue;
+    private final @Nullable IdArchiveRefill refill;
     /** The files after the started position. */
     private final TreeSet<SealedName> waiting = new TreeSet<>();
     /** The rounds that each unconfirmed file has waited. */
@@ -60,6 +61,7 @@ final class SealedFiles {
         this.directory = directory;
         this.archive = archive;
         queue = new StorageQueue(runtime, "id-archive");
+        refill = archive == null ? null : new IdArchiveRefill(runtime, archive, queue);
     }
 
     void restoreProgress(Progress stored) {
@@ -128,8 +130,9 @@ final class SealedFiles {
         retainedPosition = position;
     }
 
+    /** Omits the uploaded partitions that no sibling has confirmed, since it may never build an equal one. */
     int getUnarchivedCount() {
-        return waiting.size() + roundCounts.size();
+        return waiting.size() + roundCounts.size() - (archive == null ? 0 : archive.getPendingCount());
     }
 
     void countReads(SealedName name, int readCount) {
@@ -143,7 +146,8 @@ final class SealedFiles {
     }
 
     long getNextRoundNanos() {
-        boolean hasWork = getUnarchivedCount() > 0 || !archivedLocal.isEmpty() || !readCounts.isEmpty();
+        boolean hasWork =
+                !waiting.isEmpty() || !roundCounts.isEmpty() || !archivedLocal.isEmpty() || !readCounts.isEmpty();
         return archive != null && hasWork && !isRoundRunning ? nextRoundNanos : Long.MAX_VALUE;
     }
 
@@ -158,6 +162,9 @@ final class SealedFiles {
                 readCounts.values().removeIf(count -> count == 0);
             }
             startRound(archive, Math.min(localHistoryPosition, retainedPosition));
+            if (refill != null) {
+                refill.doWork(nowNanos, archivedLocal);
+            }
         }
     }
 

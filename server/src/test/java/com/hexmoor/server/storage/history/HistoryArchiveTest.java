@@ -139,6 +139,51 @@ class HistoryArchiveTest {
                 .isEqualTo(!hasDeleted);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaConfirmsAloneWhatItsSiblingsHaveDeleted(boolean isStoreEmptied) {
+        var replicas = new ArchivingReplicas(12, KEEP_NOTHING);
+        replicas.histories[0].retainAfter(0);
+        fill(replicas);
+        assertThat(replicas.listLocalSegments(1)).hasSize(1);
+        if (isStoreEmptied) {
+            replicas.cluster.getArchive().getObjects().clear();
+        }
+        replicas.cluster.getArchive().setDamagedResponses(_ -> !isStoreEmptied);
+        replicas.runFor(5);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> false);
+        replicas.histories[0].retainAfter(LAST_POSITION);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+        assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
+    }
+
+    @Test
+    void laggingReplicaDoesNotUndoConfirmationsAfterDamagedResponses() {
+        var replicas = new ArchivingReplicas(13, KEEP_NOTHING);
+        replicas.machines.get(0).crash();
+        fill(replicas);
+        replicas.startReplica(0);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> true);
+        fill(replicas);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> false);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
+    }
+
+    @Test
+    void restartedReplicaDeletesTheSegmentsBeforeItsCheckpoint() {
+        var replicas = new ArchivingReplicas(14, KEEP_NOTHING);
+        replicas.histories[0].retainAfter(0);
+        fill(replicas);
+        replicas.machines.get(0).crash();
+        replicas.startReplica(0);
+        replicas.histories[0].retainAfter(7 * RECORDS_PER_SEGMENT + 1);
+        replicas.runFor(20);
+        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1 - 7);
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+    }
+
     @Test
     void outageShowsAsLagAndDeletesNothing() {
         var replicas = new ArchivingReplicas(7, KEEP_NOTHING);

@@ -187,6 +187,58 @@ class SealedIdsTest {
     }
 
     @Test
+    void anEmptiedArchiveGetsEveryLocalFileBack() {
+        IdIndexFixture fixture = createFixture();
+        fixture.submitSteadily(IdPattern.COUNTER, 40_500);
+        fixture.harness.runFor(10 * Scheduler.SECOND);
+        fixture.addReceipts();
+        fixture.harness.runFor(60 * Scheduler.SECOND);
+        Map<String, byte[]> objects = fixture.getArchive().getObjects();
+        List<String> expectedKeys = List.copyOf(objects.keySet());
+        assertThat(expectedKeys).filteredOn(key -> key.endsWith(".partition")).hasSize(40);
+
+        objects.clear();
+        fixture.harness.runFor(20 * Scheduler.SECOND);
+
+        assertThat(objects.keySet())
+                .containsAll(expectedKeys.stream()
+                        .filter(key -> key.matches(".*\\.(partition|summary)"))
+                        .toList());
+    }
+
+    @Test
+    void aRestartDoesNotChangeWhichPartitionsAreSealed() {
+        List<List<String>> sealedPaths = new ArrayList<>();
+        for (boolean restarts : new boolean[] {false, true}) {
+            IdIndexFixture fixture = createFixture();
+            fixture.submitSteadily(IdPattern.RANDOM, 5000);
+            fixture.completeCheckpoint();
+            if (restarts) {
+                fixture.restartAfterPowerLoss();
+            }
+            long space = fixture.log.getFirst().space();
+            for (int number = 1; number <= 8000; number++) {
+                fixture.submit(IdPattern.createKey(space, 0, number));
+                fixture.harness.runFor(Scheduler.SECOND / 400);
+            }
+            sealedPaths.add(fixture.listFiles(".partition"));
+        }
+        assertThat(sealedPaths.getLast()).isEqualTo(sealedPaths.getFirst());
+    }
+
+    @Test
+    void anUploadedPartitionThatNoSiblingHasBuiltIsNoLag() {
+        IdIndexFixture fixture = createFixture();
+        fixture.getArchive().setFull(true);
+        fixture.submitSteadily(IdPattern.COUNTER, 3500);
+        fixture.runArchiveRounds(false);
+        assertThat(fixture.index.getStatistics().unarchivedFileCount()).isEqualTo(3);
+        fixture.getArchive().setFull(false);
+        fixture.runArchiveRounds(false);
+        assertThat(fixture.index.getStatistics().unarchivedFileCount()).isZero();
+    }
+
+    @Test
     void theScrubReportsEveryLostPartition() {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.COUNTER, 11_000);
         Map<String, byte[]> objects = fixture.getArchive().getObjects();

@@ -1,0 +1,71 @@
+package com.hexmoor.server.storage.ids;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.SipHash;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that an archive has the sealed id files which a snapshot omits. It reads summaries, and lists partitions. */
+public final class ArchivedIdCheck {
+    private final Archive archive;
+    private final String ledgerCode;
+    private final IdManifest manifest;
+    private final Function<String, byte[]> readSnapshotFile;
+    private String listedDirectory = "";
+    private Set<String> listedNames = Set.of();
+
+    public ArchivedIdCheck(
+            Archive archive, String ledgerCode, byte[] idManifest, Function<String, byte[]> readSnapshotFile) {
+        this.archive = archive;
+        this.ledgerCode = ledgerCode;
+        this.readSnapshotFile = readSnapshotFile;
+        // No id is hashed, so any key will do.
+        manifest = new IdManifest(idManifest, new SipHash(0, 0));
+    }
+
+    /** Returns the key of a missing file or a damaged summary, or null. It blocks, and throws ArchiveException. */
+    public @Nullable String findLostKey() {
+        return manifest.openSummaryNames.reversed().stream()
+                .map(name -> checkChildren(IdSummary.decode(readSnapshotFile.apply(name), name)))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable String checkChildren(IdSummary summary) {
+        return summary.children().stream()
+                .map(child -> checkFile(child.name()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable String checkFile(SealedName name) {
+        if (!manifest.progress.isArchived(name)) {
+            return name.isPartition()
+                    ? null
+                    : checkChildren(IdSummary.decode(readSnapshotFile.apply(name.text()), name.text()));
+        }
+        String key = IdArchive.getKey(ledgerCode, name);
+        String directory = key.substring(0, key.lastIndexOf('/') + 1);
+        if (name.isPartition()) {
+            if (!directory.equals(listedDirectory)) {
+                listedNames = Set.copyOf(archive.list(directory, "", Integer.MAX_VALUE));
+                listedDirectory = directory;
+            }
+            return listedNames.contains(name.text()) ? null : key;
+        }
+        try {
+            return archive.getSize(key) == Archive.ABSENT
+                    ? key
+                    : checkChildren(ChecksummedObjects.retryIfDamaged(
+                            () -> IdSummary.decode(archive.readAll(key), name.text())));
+        } catch (CorruptDataException damage) {
+            return key;
+        }
+    }
+}
