@@ -26,7 +26,9 @@ public record ArchivedCheckpoints(Archive archive) implements CheckpointSource {
 
     @Override
     public long findAtOrBefore(String ledgerCode, long position) {
-        return new CommonCheckpoints(archive, ledgerCode).findAtOrBefore(position);
+        return new CommonCheckpoints(archive, ledgerCode)
+                .findIntactAtOrBefore(
+                        position, key -> System.err.println("skipping the damaged archive object " + key));
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.ClusterValidator;
+import com.hexmoor.server.config.RemovedNodeException;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.disk.SyncFailure;
@@ -64,8 +65,17 @@ public final class NodeMain {
         var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
         HeapPrefaulter.startIfEnabled();
-        var process = new NodeProcess(
-                files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
+        NodeProcess process;
+        try {
+            process = new NodeProcess(
+                    files, cluster, cluster.getNode(nodeId), dataDirectory, log, failure -> halt(log, failure));
+        } catch (RemovedNodeException removal) {
+            // A supervisor would restart the node after any other exit code.
+            log.log(Level.INFO, "node_removed");
+            log.close();
+            System.exit(0);
+            return;
+        }
         process.start(NodeFactory::createNode);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, log), "shutdown"));
         NodeWarmUp.prepareNode(process);

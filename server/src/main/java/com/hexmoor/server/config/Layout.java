@@ -42,7 +42,7 @@ public record Layout(
         NodeConfig node =
                 findNode(id).orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id " + id));
         if (isRemoved(node.index())) {
-            throw new IllegalArgumentException("node " + id + " has been removed from the cluster");
+            throw new RemovedNodeException(id);
         }
         return node;
     }

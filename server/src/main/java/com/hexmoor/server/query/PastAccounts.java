@@ -9,9 +9,11 @@ import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import com.hexmoor.server.storage.history.SegmentRange;
+import java.lang.System.Logger.Level;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,11 +29,14 @@ final class PastAccounts {
     /** Bounds the history that a named node undoes on the queue for local snapshots, in checkpoint intervals. */
     private static final int MAX_NAMED_INTERVALS = 16;
 
+    private final NodeRuntime runtime;
+    private final AtomicLong damagedCount = new AtomicLong();
     private final int ledger;
     private final CommonCheckpoints checkpoints;
     private final long intervalPositions;
 
     private PastAccounts(NodeRuntime runtime, int ledger, Archive archive) {
+        this.runtime = runtime;
         this.ledger = ledger;
         checkpoints =
                 new CommonCheckpoints(archive, runtime.getCluster().ledgers().get(ledger));
@@ -56,7 +61,7 @@ final class PastAccounts {
     /** Returns the accounts of earlier, if any, and those that collector keeps. */
     AccountSnapshot computeSnapshot(
             HistoryScanner scanner, long position, AccountCollector collector, @Nullable AccountSnapshot earlier) {
-        long checkpointPosition = checkpoints.findAtOrBefore(position);
+        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         checkpoints.readAccounts(checkpointPosition, collector);
         visitOpenings(
                 scanner,
@@ -71,7 +76,7 @@ final class PastAccounts {
 
     /** A transfer's legs on a ledger sum to zero, so only openings are added. */
     Reply computeTotals(HistoryScanner scanner, long position) {
-        long checkpointPosition = checkpoints.findAtOrBefore(position);
+        long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
         var balances = new BalanceSum();
         BigInteger issued = checkpoints.readAccounts(checkpointPosition, (_, balance, _, _) -> balances.add(balance));
         var openings = new BalanceSum();
@@ -100,7 +105,7 @@ final class PastAccounts {
             return query.cursor();
         }
         try {
-            long checkpointPosition = checkpoints.findAtOrBefore(position);
+            long checkpointPosition = checkpoints.findIntactAtOrBefore(position, this::reportDamage);
             var start = new AtomicReference<>(new StatementCursor(checkpointPosition, false, 0));
             checkpoints.readAccounts(checkpointPosition, (number, balance, _, _) -> {
                 if (number == query.account()) {
@@ -112,6 +117,15 @@ final class PastAccounts {
             // The summaries give the same balance, more slowly.
             return query.cursor();
         }
+    }
+
+    long getDamagedCount() {
+        return damagedCount.get();
+    }
+
+    private void reportDamage(String key) {
+        damagedCount.incrementAndGet();
+        runtime.log(Level.ERROR, "archive_object_damaged", "key", key);
     }
 
     /** Visits the openings in (afterPosition, throughPosition]. A summary saves reading the other blocks. */

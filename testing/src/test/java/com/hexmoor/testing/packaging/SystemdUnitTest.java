@@ -16,7 +16,8 @@ class SystemdUnitTest {
 
     @BeforeEach
     void readUnit() throws IOException {
-        try (Reader reader = Files.newBufferedReader(Path.of(System.getProperty("hexmoor.checkout"), "deploy", "hexmoor@.service"))) {
+        try (Reader reader = Files.newBufferedReader(
+                Path.of(System.getProperty("hexmoor.checkout"), "deploy", "hexmoor@.service"))) {
             directives.load(reader);
         }
     }

@@ -81,6 +81,29 @@ class OldHistoryTest {
     }
 
     @Test
+    void cutoffSkipsAndReportsADamagedCheckpoint() {
+        List<Request> requests =
+                List.of(new Request.ListAccounts(1100, 0, 0, 1000, ""), new Request.ReadTotals(1100, 0, ""));
+        List<Reply> expected = audit.sendRequests(requests);
+        byte[] checkpoint = archive.getObjects().get("ledgers/USD/checkpoints/00000000/0000000000000400.accounts");
+        checkpoint[checkpoint.length / 2] ^= 1;
+        restartReplicas();
+
+        assertThat(audit.sendRequests(requests)).isEqualTo(expected);
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("archive_object_damaged"));
+    }
+
+    @Test
+    void cutoffIgnoresForeignNames() {
+        var request = new Request.ReadTotals(1100, 0, "");
+        Reply expected = send(request);
+        archive.getObjects().put("ledgers/USD/checkpoints/00000000/copy.accounts", new byte[1]);
+
+        assertThat(send(request)).isEqualTo(expected);
+    }
+
+    @Test
     void statementFromATimeNeedsNoEarlierSummaries() {
         long fromTimeMillis = getTimeMillis(log.get(log.size() * 3 / 4));
         List<Reply.Entry> expected = readStatement(0).stream()
