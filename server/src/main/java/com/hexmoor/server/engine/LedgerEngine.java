@@ -2,6 +2,7 @@ package com.hexmoor.server.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.engine.plan.Decider;
@@ -15,6 +16,7 @@ import com.hexmoor.server.engine.state.AccountCaptures;
 import com.hexmoor.server.engine.state.AccountHash;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
+import com.hexmoor.server.engine.state.WaitPredictor;
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.ChainPublisher;
 import com.hexmoor.server.graph.Decision;
@@ -59,6 +61,7 @@ public final class LedgerEngine {
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
     private final AccountCaptures captures;
+    private final WaitPredictor predictor;
 
     private final int ledger;
     private final History history;
@@ -84,6 +87,7 @@ public final class LedgerEngine {
         recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
         captures = new AccountCaptures(accounts, graph);
+        predictor = new WaitPredictor(ledger, accounts);
         applier = new ResultApplier(graph, recorder, history);
 
         publisher = new ChainPublisher(graph);
@@ -187,6 +191,11 @@ public final class LedgerEngine {
     /** See {@link DependencyGraph#findSaturatedAccounts}. */
     public int findSaturatedAccounts(int maxUnsettledCount, List<Long> saturatedAccounts) {
         return graph.findSaturatedAccounts(maxUnsettledCount, saturatedAccounts);
+    }
+
+    /** See {@link WaitPredictor#predictWait}. */
+    public boolean predictWait(Operation operation, long nowNanos) {
+        return predictor.predictWait(operation, nowNanos);
     }
 
     public long getStateHash() {

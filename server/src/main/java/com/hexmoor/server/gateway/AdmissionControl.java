@@ -6,6 +6,8 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.ArrayList;
@@ -23,13 +25,19 @@ final class AdmissionControl {
     /** Outlasts the charges of the operations that a stalled ledger holds. */
     private static final long STALL_ALLOWANCE_NANOS = 600_000_000;
 
+    /** The most that one unit of an operation's cost adds to {@link #chargeHeap} on one ledger. */
+    private static final int MAX_HEAP_BYTES_PER_COST =
+            DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
+
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
     private final SequencerClient sequencer;
     private final RelayViews relayViews;
     private final AdmissionWindow window;
     private final SecondReplicaLimit secondReplica;
-    private final UnreportedOpenings openings;
+    /** Ledgers share their node's heap, so one count covers the openings of all of them. */
+    private final UnreportedUsage openings;
+
     private final RefusalCause noLeader;
     private final RefusalCause leaderNotAccepting;
     private final RefusalCause noRelay;
@@ -63,7 +71,7 @@ final class AdmissionControl {
         this.relayViews = relayViews;
         this.window = window;
         secondReplica = new SecondReplicaLimit(settings);
-        openings = new UnreportedOpenings(sequencer);
+        openings = new UnreportedUsage(sequencer);
         lastUpdateNanos = runtime.getNanoTime();
         long limit = settings.maxOperationsInFlight();
         noLeader = createCause("no_leader", ErrorCode.SEQUENCER_UNAVAILABLE, "the gateway reaches no sequencer leader");
@@ -98,7 +106,7 @@ final class AdmissionControl {
         int previousCount = gates.length;
         gates = Arrays.copyOf(gates, runtime.getCluster().ledgers().size());
         for (int ledger = previousCount; ledger < gates.length; ledger++) {
-            var gate = new LedgerGate(runtime, ledger);
+            var gate = new LedgerGate(runtime, ledger, new UnreportedUsage(sequencer));
             gate.costLimit = window.computeLimit(0);
             gates[ledger] = gate;
             runtime.registerMetric(
@@ -116,9 +124,9 @@ final class AdmissionControl {
         }
     }
 
-    /** Returns why operation cannot be admitted now, or null. */
+    /** Returns why operation cannot be admitted now, or null. isCleared says that a probe found that it would not wait. */
     @Nullable
-    RefusalCause checkOperation(ClientConnection connection, Operation operation) {
+    RefusalCause checkOperation(ClientConnection connection, Operation operation, boolean isCleared) {
         RefusalCause cause = isShuttingDown ? shuttingDown : checkAvailability(operation);
         if (cause == null && connection.fences != null) {
             cause = connection.fences.findCause(operation);
@@ -129,7 +137,13 @@ final class AdmissionControl {
         if (cause == null) {
             cause = checkMemory(connection.getUsage());
         }
-        return cause != null ? cause : checkLoad(connection.getUsage(), operation);
+        return cause != null ? cause : checkLoad(connection.getUsage(), operation, isCleared);
+    }
+
+    /** Returns the cause for which operation is refused unless a probe clears it, or null if no probe is needed or possible. */
+    @Nullable
+    RefusalCause findProbeCause(Operation operation) {
+        return canProbe(operation) ? checkSaturation(operation) : null;
     }
 
     /** Returns the cause to report for an operation that cannot wait any longer for cause to end. */
@@ -142,13 +156,19 @@ final class AdmissionControl {
         changeOperationsInFlight(submission.connection(), 1);
         window.addOperation(submission.charge(), AdmissionWindow.computeCost(operation, encodedBytes));
         if (operation.type == Operation.OPEN_ACCOUNT) {
-            openings.addOpening();
+            openings.addUnits(1);
+        } else if (operation.participantCount > 1 || gates[operation.participants[0]].mayHaveUndecided()) {
+            chargeHeap(operation);
         }
     }
 
     /** Notes that every operation admitted so far has been passed to the sequencer client. */
     void onChunkAppended() {
-        openings.onChunkAppended(runtime.getNanoTime());
+        long nowNanos = runtime.getNanoTime();
+        openings.onChunkAppended(nowNanos);
+        for (LedgerGate gate : gates) {
+            gate.unreportedBytes.onChunkAppended(nowNanos);
+        }
     }
 
     /** Counts an operation of submission as answered with outcome. */
@@ -275,6 +295,8 @@ final class AdmissionControl {
                 / 1e6;
         double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
         for (LedgerGate gate : gates) {
+            gate.unreportedBytes.removeReported(
+                    gate.credit.isKnown() ? gate.credit.position() : Long.MAX_VALUE, nowNanos);
             double limit = window.computeLimit(gate.backlogMillis);
             gate.costLimit = allowance
                     + (gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit);
@@ -327,7 +349,7 @@ final class AdmissionControl {
         return principal.operationsInFlight >= freeCount ? principalFull : null;
     }
 
-    private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation) {
+    private @Nullable RefusalCause checkLoad(PrincipalUsage principal, Operation operation, boolean isCleared) {
         LedgerGate tightest = gates[operation.participants[0]];
         boolean hasSaturation = tightest.hasSaturation();
         for (int index = 1; index < operation.participantCount; index++) {
@@ -335,9 +357,11 @@ final class AdmissionControl {
             tightest = gate.costLimit < tightest.costLimit ? gate : tightest;
             hasSaturation |= gate.hasSaturation();
         }
-        RefusalCause cause = hasSaturation ? checkSaturation(operation) : null;
-        if (cause == null && operation.type == Operation.OPEN_ACCOUNT) {
-            cause = checkAccountCapacity(tightest);
+        RefusalCause cause = hasSaturation && !isCleared ? checkSaturation(operation) : null;
+        if (cause == null) {
+            cause = operation.type == Operation.OPEN_ACCOUNT
+                    ? checkAccountCapacity(tightest)
+                    : checkHeapCredits(operation);
         }
         if (cause != null) {
             return cause;
@@ -349,7 +373,48 @@ final class AdmissionControl {
         return sequencer.getUnplacedBytes() >= settings.maxUnplacedBytes() ? sequencerBacklogged : null;
     }
 
-    /** Refuses only what would wait; a credit may be what settles the waiting checks. */
+    /** Replicas that report a credit also answer probes. */
+    private boolean canProbe(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (!gate.isAvailable || !gate.credit.isKnown()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Counts the heap that operation takes on each of its ledgers if it waits, and if all but its first debit there do too. */
+    private void chargeHeap(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            int ledger = operation.participants[index];
+            int legCount = 0;
+            int debitCount = 0;
+            for (int leg = 0; leg < operation.legCount; leg++) {
+                legCount += operation.legLedgers[leg] == ledger ? 1 : 0;
+                debitCount += operation.legLedgers[leg] == ledger && operation.legAmounts[leg] < 0 ? 1 : 0;
+            }
+            int entryCount = Math.max(0, debitCount - 1) + operation.conditionCount;
+            gates[ledger].unreportedBytes.addUnits(DependencyGraph.OPERATION_BYTES
+                    + (long) DependencyGraph.UNORDERED_LEG_BYTES * legCount
+                    + (long) QueuePool.WAITING_ENTRY_BYTES * entryCount);
+        }
+    }
+
+    /** Each gateway uses an equal part of a ledger's credit. An operation that has its outcome needs none, reported or not. */
+    private @Nullable RefusalCause checkHeapCredits(Operation operation) {
+        long maxUnansweredBytes = window.getCostInFlight() * MAX_HEAP_BYTES_PER_COST;
+        for (int index = 0; index < operation.participantCount; index++) {
+            LedgerGate gate = gates[operation.participants[index]];
+            if (Math.min(gate.unreportedBytes.getCount(), maxUnansweredBytes) * gatewayCount
+                    > gate.credit.byteCount()) {
+                return isSequencerSlow ? sequencerBacklogged : gate.backlogged;
+            }
+        }
+        return null;
+    }
+
+    /** Refuses only what could wait; a credit may be what settles the waiting checks. */
     private @Nullable RefusalCause checkSaturation(Operation operation) {
         if (operation.type == Operation.UPDATE_ACCOUNT && gates[operation.ledger].refusesUpdate(operation.account)) {
             return gates[operation.ledger].saturatedForUpdates;

@@ -90,6 +90,10 @@ final class AdmissionWindow {
                 + encodedBytes / 128;
     }
 
+    long getCostInFlight() {
+        return costInFlight;
+    }
+
     /** Returns the cost of all operations that were ever admitted. */
     long getAdmittedCost() {
         return admittedCost;

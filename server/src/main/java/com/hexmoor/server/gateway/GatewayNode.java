@@ -39,6 +39,7 @@ public final class GatewayNode implements Node {
     private final OutcomeTracker tracker;
     private final RetryLookups lookups;
     private final RetryFilter retries;
+    private final WaitProbes probes;
     private final SubmissionHandler submissions;
     private final SubmissionQueues queues;
     private final TokenLease tokenLease;
@@ -67,8 +68,9 @@ public final class GatewayNode implements Node {
         tokenLease = new TokenLease(runtime, settings, sequencer);
         lookups = new RetryLookups(runtime, relayViews::getLedger);
         retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
-        submissions =
-                new SubmissionHandler(runtime, settings, sequencer, admission, window, tracker, retries, output, ticks);
+        probes = new WaitProbes(runtime, admission, relayViews);
+        submissions = new SubmissionHandler(
+                runtime, settings, sequencer, admission, window, tracker, retries, probes, output, ticks);
         queues = new SubmissionQueues(runtime, settings, admission, submissions, output);
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
@@ -95,12 +97,13 @@ public final class GatewayNode implements Node {
         }
         switch (type) {
             case MessageType.RESULTS -> events.handleResults(message);
-            case MessageType.HEALTH -> {
-                RelayHealth health = RelayHealth.decode(message);
+            case MessageType.HEALTH, MessageType.HEALTH_WITH_CREDITS -> {
+                RelayHealth health = RelayHealth.decode(type, message);
                 relayViews.onHealth(link, health);
                 sequencer.getCopier().setServedLedgers(link.getPeer(), health.servedLedgers());
             }
             case MessageType.ACTIVE_PRINCIPAL -> activePrincipals.onMessage(message);
+            case MessageType.WAITS -> probes.onWaits(message);
             case MessageType.ORIGINALS -> lookups.onOriginals(message);
             case MessageType.ID_INTERVALS -> lookups.onIntervals(message);
             case MessageType.QUERY_REPLY -> queryService.onReply(link, message);

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.HeapCredit;
 import java.util.Arrays;
 
 /** What admission knows about one ledger. */
@@ -18,6 +19,10 @@ final class LedgerGate {
     final RefusalCause stalledIds;
     final RefusalCause full;
 
+    /** The heap of the admitted operations that credit does not reflect. */
+    final UnreportedUsage unreportedBytes;
+
+    HeapCredit credit = HeapCredit.UNKNOWN;
     boolean isAvailable = true;
     int backlogMillis;
     int lagMillis;
@@ -29,7 +34,8 @@ final class LedgerGate {
     private boolean isSaturated;
     private long[] saturatedAccounts = {};
 
-    LedgerGate(NodeRuntime runtime, int ledger) {
+    LedgerGate(NodeRuntime runtime, int ledger, UnreportedUsage unreportedBytes) {
+        this.unreportedBytes = unreportedBytes;
         String code = runtime.getCluster().ledgers().get(ledger);
         String subject = "ledger " + code;
         String[] labels = {"ledger", code};
@@ -84,6 +90,7 @@ final class LedgerGate {
 
     void applyView(ClusterHealth.Ledger view) {
         load = view.load();
+        credit = view.credit();
         isAvailable = view.available() && Math.min(load.backlogMillis(), view.lagMillis()) < STALL_MILLIS;
         // An unavailable ledger gets no work, so its delays must not limit that of the others.
         backlogMillis = isAvailable ? Math.min(load.backlogMillis(), STALL_MILLIS) : 0;
@@ -99,6 +106,11 @@ final class LedgerGate {
 
     boolean isLagExcessive() {
         return lagMillis >= SecondReplicaLimit.REFUSAL_LAG_MILLIS;
+    }
+
+    /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
+    boolean mayHaveUndecided() {
+        return credit.hasUndecided() || unreportedBytes.getCount() > 0;
     }
 
     boolean hasSaturation() {

@@ -31,6 +31,8 @@ final class QueuedFrame {
     @Nullable
     FrameLookups lookups;
 
+    WaitProbes.@Nullable Probe probe;
+
     /** Reads frame after its type byte, and throws MalformedDataException if its framing is broken. */
     QueuedFrame(ByteReader frame, long arrivalNanos, long arrivalServiceNanos) {
         this.arrivalNanos = arrivalNanos;

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.IdStatus;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
@@ -241,6 +242,7 @@ final class RelayViews {
         int backlogMillis = Integer.MAX_VALUE;
         IdStatus ids = IdStatus.NONE;
         boolean silent = true;
+        HeapCredit credit = HeapCredit.UNKNOWN;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         List<Integer> liveNodes = List.of();
@@ -254,6 +256,7 @@ final class RelayViews {
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
                 fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
+                credit = view.credit().position() > credit.position() ? view.credit() : credit;
                 ids = ids.mergeWith(view.load().ids());
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
@@ -271,7 +274,8 @@ final class RelayViews {
                         fullest.freeAccountCount(),
                         fullest.accountPosition(),
                         ids,
-                        available && silent));
+                        available && silent),
+                credit);
     }
 
     /** Allocates only if the zones disagree. */

@@ -32,6 +32,7 @@ final class SubmissionHandler {
     private final AdmissionWindow window;
     private final OutcomeTracker tracker;
     private final RetryFilter retries;
+    private final WaitProbes probes;
     private final ClientOutput output;
     private final Histogram gatewayDurations;
     private final Tick tick;
@@ -59,6 +60,7 @@ final class SubmissionHandler {
             AdmissionWindow window,
             OutcomeTracker tracker,
             RetryFilter retries,
+            WaitProbes probes,
             ClientOutput output,
             TickIntervals ticks) {
         this.runtime = runtime;
@@ -67,6 +69,7 @@ final class SubmissionHandler {
         this.window = window;
         this.tracker = tracker;
         this.retries = retries;
+        this.probes = probes;
         this.output = output;
         onClusterChanged();
         gatewayDurations = Histogram.forStage(runtime, "gateway");
@@ -119,19 +122,27 @@ final class SubmissionHandler {
                 retries.startLookups(connection, this::decodeValidItem);
                 break;
             }
-            RefusalCause cause = admission.checkOperation(connection, operation);
+            RefusalCause cause = admission.checkOperation(connection, operation, WaitProbes.isCleared(frame, nowNanos));
             if (cause == null) {
                 admission.admitOperation(submission, operation, length);
                 addRecord(submission, frame.nextItemIndex, token);
                 admittedCount++;
                 continue;
             }
-            if (cause.allowsWaiting()) {
-                // A fence lasts until RESUME, which is behind this item.
-                if (mayWait && (connection.fences == null || connection.fences.findCause(operation) == null)) {
-                    items.wrap(items.getArray(), offset, remainingBytes);
-                    break;
+            boolean awaitsProbe = !cause.allowsWaiting()
+                    && cause.equals(admission.findProbeCause(operation))
+                    && !WaitProbes.hasAnswer(frame, nowNanos);
+            // A fence lasts until RESUME, which is behind this item.
+            if ((awaitsProbe || cause.allowsWaiting())
+                    && mayWait
+                    && (connection.fences == null || connection.fences.findCause(operation) == null)) {
+                items.wrap(items.getArray(), offset, remainingBytes);
+                if (awaitsProbe) {
+                    probes.startProbes(connection, this::decodeValidItem, nowNanos);
                 }
+                break;
+            }
+            if (cause.allowsWaiting()) {
                 cause = admission.explainWait(cause);
                 overloadCause = cause;
                 overloadNanos = nowNanos;

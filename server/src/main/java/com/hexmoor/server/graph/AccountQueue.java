@@ -73,6 +73,11 @@ public final class AccountQueue extends Bounds {
         return tracker != null && tracker.updateCount > 0;
     }
 
+    /** Returns by how much a rescan would raise the lower bound at the tail. It may be outdated, so it settles no check. */
+    public long estimateLowerBoundGain() {
+        return tracker == null || !tracker.hasCursor() ? 0 : tracker.lowerBoundGain;
+    }
+
     /** Evaluates a check as of the end of the queue. */
     public long evaluate(long minimum, long maximum, int code) {
         return hasUndecidedUpdate() ? LegRead.UNSETTLED : evaluate(minimum, maximum, code, pool.exactOnly);

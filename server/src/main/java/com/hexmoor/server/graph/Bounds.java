@@ -78,6 +78,11 @@ public class Bounds {
         return low - floor < (double) high - low;
     }
 
+    /** Returns by how much the lower bound exceeds that of other, which has the same undecided amounts. */
+    long subtractLowerBounds(Bounds other) {
+        return isInterval() && other.isInterval() ? low - other.low : 0;
+    }
+
     private boolean isInterval() {
         return width < MAX_WIDTH && low <= high;
     }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class DependencyGraph {
     // The heap of an operation with its decision and id check, and of an unordered leg with its sums, spare capacity
     // included.
-    private static final int OPERATION_BYTES = 576;
-    private static final int UNORDERED_LEG_BYTES = 64;
+    public static final int OPERATION_BYTES = 576;
+    public static final int UNORDERED_LEG_BYTES = 64;
 
     private static final long RESCAN_INTERVAL_NANOS = 10_000_000;
     private static final int UNTHROTTLED_ENTRY_COUNT = 16_384;

@@ -21,8 +21,8 @@ public final class QueuePool extends Padded {
     private static final int QUEUE_BYTES = 448;
     private static final int ENTRY_BYTES = 168;
 
-    /** The most that one waiting balance read adds to the heap. */
-    public static final int WAITING_READ_BYTES = QUEUE_BYTES + ENTRY_BYTES;
+    /** The most that one waiting check or balance read adds to the heap. */
+    public static final int WAITING_ENTRY_BYTES = QUEUE_BYTES + ENTRY_BYTES;
 
     final boolean exactOnly;
     final Owner owner;

@@ -28,6 +28,8 @@ final class QueueTracker {
 
     /** The number of consecutive rescans that found the cursor where it was. */
     int stalledRescanCount;
+    /** By how much the last rescan's lower bound at the tail exceeded the queue's. */
+    long lowerBoundGain;
 
     // The published chain: the entries before firstUnpublished, which may be the sentinel.
     boolean chained;
@@ -120,6 +122,7 @@ final class QueueTracker {
         boolean stalled = hasCursor() && cursorPosition == cursorPositionAtRescan;
         cursorPositionAtRescan = cursorPosition;
         stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
+        lowerBoundGain = stalled ? lowerBoundGain : 0;
         if (!stalled || !changedSinceRescan || !visitsEntries) {
             return 0;
         }
@@ -132,6 +135,7 @@ final class QueueTracker {
             bounds.addCommitted(entry.next.delta);
             entry = entry.isUpdate ? queue.sentinel : entry.next;
         }
+        lowerBoundGain = updateCount == 0 ? bounds.subtractLowerBounds(queue) : 0;
         return visitedCount;
     }
 

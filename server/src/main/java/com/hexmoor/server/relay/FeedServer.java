@@ -6,6 +6,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.Publication;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -123,6 +124,7 @@ final class FeedServer {
                 case FeedProtocol.BALANCES -> ResultStream.decode(body, balances);
                 case FeedProtocol.REPORT ->
                     peers.getOrCreateMonitor(ledger).onReport(replica, ReplicaReport.decode(body), window, nowNanos);
+                case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
                 case FeedProtocol.DETACH -> peers.detachReplica(replica);

@@ -2,13 +2,16 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.RelayHealth;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +100,14 @@ final class Gateways {
     }
 
     /** Sends every gateway health and all of its results, which share a packet. */
-    void sendHealth(RelayHealth health, int maxMessageBytes) {
-        health.encodeMessages(maxMessageBytes, part -> subscribed.forEach(gateway -> gateway.link.send(part)));
+    void sendHealth(RelayHealth health, NodeRuntime runtime) {
+        subscribed.stream()
+                .map(gateway -> gateway.link)
+                .collect(Collectors.groupingBy(link -> runtime.getProtocolVersion(link) >= HeapCredit.PROTOCOL_VERSION
+                        ? MessageType.HEALTH_WITH_CREDITS
+                        : MessageType.HEALTH))
+                .forEach((type, links) -> health.encodeMessages(
+                        type, runtime.getMaxMessageBytes(), part -> links.forEach(link -> link.send(part))));
         subscribed.forEach(this::sendResults);
         hasUrgentResults = false;
         LinkQueues.enforceLimit(subscribed, gateway -> gateway.link, maxQueuedBytes);

@@ -4,6 +4,7 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.IdStatus;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.ArrayList;
@@ -128,10 +129,12 @@ final class LedgerMonitor {
 
     private ClusterHealth.Ledger describeHealth() {
         int servingCount = 0;
+        int saturatedCount = 0;
         long secondLagNanos = 0;
         var liveNodes = new ArrayList<Integer>();
         for (ReplicaPeer replica : live) {
             liveNodes.add(replica.node.config.index());
+            saturatedCount += isVoter(replica) && replica.report != null && replica.report.saturated() ? 1 : 0;
             if (isVoter(replica) && replica.report != null && replica.report.serving() && ++servingCount <= 2) {
                 secondLagNanos = replica.lagNanos;
             }
@@ -140,10 +143,15 @@ final class LedgerMonitor {
         return new ClusterHealth.Ledger(
                 servingCount >= 2,
                 (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
-                fastest != null && fastest.saturated(),
+                saturatedCount >= 2 || (fastest != null && fastest.saturated()),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
-                describeLoad());
+                describeLoad(),
+                live.stream()
+                        .filter(this::isVoter)
+                        .findFirst()
+                        .map(replica -> replica.credit)
+                        .orElse(HeapCredit.UNKNOWN));
     }
 
     private ClusterHealth.Load describeLoad() {

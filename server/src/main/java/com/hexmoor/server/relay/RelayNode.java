@@ -202,7 +202,7 @@ public final class RelayNode implements Node {
         }
         if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + healthIntervalNanos) {
             lastHealthNanos = nowNanos;
-            gateways.sendHealth(server.peers.updateHealth(server.window, nowNanos), runtime.getMaxMessageBytes());
+            gateways.sendHealth(server.peers.updateHealth(server.window, nowNanos), runtime);
         }
         return lastHealthNanos + healthIntervalNanos;
     }

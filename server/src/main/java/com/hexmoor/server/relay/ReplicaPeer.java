@@ -2,6 +2,7 @@ package com.hexmoor.server.relay;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.ResultStream;
@@ -68,6 +69,7 @@ final class ReplicaPeer {
     @Nullable
     ReplicaReport report;
 
+    HeapCredit credit = HeapCredit.UNKNOWN;
     long reportNanos;
     long lagAtReportNanos;
     final ArrayDeque<ReplicaReport.Hash> recentHashes = new ArrayDeque<>();

@@ -12,6 +12,7 @@ import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.storage.DiskReserve;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -187,7 +188,13 @@ public final class LedgerNode implements Node {
             progress += hosts.get(index).getExecutedPosition();
         }
         return relays.addReportsIfDue(
-                progress, ledger -> getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes), nowNanos);
+                progress,
+                ledger -> getHost(ledger).createReport(freeDiskBytes >= diskReserveBytes),
+                ledger -> getHost(ledger)
+                        .findReplica()
+                        .map(replica -> replica.input.computeCredit())
+                        .orElse(HeapCredit.UNKNOWN),
+                nowNanos);
     }
 
     private void sendDurablePositions() {

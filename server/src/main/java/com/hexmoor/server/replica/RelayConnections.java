@@ -8,6 +8,7 @@ import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.FeedProtocol;
+import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.SectionWriter;
 import java.util.ArrayList;
@@ -164,7 +165,11 @@ final class RelayConnections {
      *
      * @param progress the sum of the replicas' executed positions
      */
-    long addReportsIfDue(long progress, IntFunction<ReplicaReport> createReport, long nowNanos) {
+    long addReportsIfDue(
+            long progress,
+            IntFunction<ReplicaReport> createReport,
+            IntFunction<HeapCredit> computeCredit,
+            long nowNanos) {
         long busyIntervalNanos = FeedProtocol.getReportIntervalNanos(runtime.getCluster());
         long idleIntervalNanos = FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         long dueNanos = lastReportNanos + (progress == reportedProgress ? idleIntervalNanos : busyIntervalNanos);
@@ -176,12 +181,17 @@ final class RelayConnections {
         var report = new ByteWriter();
         routes.forEach((ledger, zones) -> {
             createReport.apply(ledger).encode(report.clear(), runtime.getMaxMessageBytes() / 2);
+            HeapCredit credit = computeCredit.apply(ledger);
             for (Route route : zones) {
                 for (int relay : route.attached) {
-                    getConnection(relay)
+                    RelayConnection connection = getConnection(relay);
+                    connection
                             .output
                             .addSection(FeedProtocol.REPORT, ledger, report.getLength())
                             .writeBytes(report);
+                    if (runtime.getProtocolVersion(connection.link) >= HeapCredit.PROTOCOL_VERSION) {
+                        credit.encode(connection.addSection(FeedProtocol.HEAP_CREDIT, ledger));
+                    }
                 }
             }
         });

@@ -219,6 +219,12 @@ final class ReplicaHost {
                 case MessageType.FETCH_SEGMENT -> current.maintenance.onFetchSegment(link, message);
                 case MessageType.SEGMENT -> current.maintenance.onSegment(link, message);
                 case MessageType.SLICE -> current.catchUp.onSlice(link, message, nowNanos);
+                case MessageType.PROBE_WAITS -> {
+                    // A replica that is catching up does not know what waits.
+                    if (feed.isCaughtUp(getExecutedPosition())) {
+                        current.input.onProbeWaits(link, message, nowNanos);
+                    }
+                }
                 case MessageType.FIND_ORIGINALS -> current.retryServer.onFindOriginals(link, message, nowNanos);
                 case MessageType.FETCH_ID_INTERVALS -> current.retryServer.onFetchIntervals(link);
                 case MessageType.FETCH_ID_RESULTS -> current.idRepair.onFetchResults(link, message);

@@ -17,7 +17,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
      *
      * @param available whether a majority of the ledger's three replicas is alive and able to store work
      * @param lagMillis how long the oldest batch that the second-fastest replica has not executed has waited
-     * @param saturated whether the ledger holds its maximum of unsettled checks, so that new debits must be refused
+     * @param saturated whether the ledger holds its maximum of waiting operations, so that more must be refused
      * @param saturatedAccounts accounts that hold their maximum of unsettled checks
      * @param liveNodes the indexes of the nodes, standby included, whose replicas are alive; least lag first
      */
@@ -27,7 +27,19 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             boolean saturated,
             List<Long> saturatedAccounts,
             List<Integer> liveNodes,
-            Load load) {
+            Load load,
+            HeapCredit credit) {
+        /** Creates the state of a ledger with {@link HeapCredit#UNKNOWN}. */
+        public Ledger(
+                boolean available,
+                int lagMillis,
+                boolean saturated,
+                List<Long> saturatedAccounts,
+                List<Integer> liveNodes,
+                Load load) {
+            this(available, lagMillis, saturated, saturatedAccounts, liveNodes, load, HeapCredit.UNKNOWN);
+        }
+
         /** Creates the state of a ledger with {@link Load#NONE}. */
         public Ledger(
                 boolean available,
@@ -38,6 +50,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             this(available, lagMillis, saturated, saturatedAccounts, liveNodes, Load.NONE);
         }
 
+        /** Omits the credit. */
         void encode(ByteWriter out) {
             out.writeBoolean(available).writeVarint(lagMillis).writeBoolean(saturated);
             out.writeVarint(load.backlogMillis)
@@ -51,7 +64,7 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
             liveNodes.forEach(out::writeVarint);
         }
 
-        static Ledger decode(ByteReader in) {
+        static Ledger decode(ByteReader in, HeapCredit credit) {
             var ledger = new Ledger(
                     in.readBoolean(),
                     in.readVarintAsInt(),
@@ -63,7 +76,8 @@ public record ClusterHealth(long position, List<Ledger> ledgers) {
                             in.readVarint(),
                             in.readVarint(),
                             IdStatus.decode(in),
-                            in.readBoolean()));
+                            in.readBoolean()),
+                    credit);
             for (int count = in.readCount(); count > 0; count--) {
                 ledger.saturatedAccounts.add(in.readVarint());
             }

@@ -49,6 +49,8 @@ public final class FeedProtocol {
     public static final int DETACH = 16;
     /** Publication: the varint number of the next publication, which can continue only the one numbered 1 lower. */
     public static final int PUBLICATION_NUMBER = 17;
+    /** Publication, from protocol version 3: a {@link HeapCredit}, after each report. */
+    public static final int HEAP_CREDIT = 18;
 
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 

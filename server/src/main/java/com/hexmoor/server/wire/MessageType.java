@@ -45,6 +45,15 @@ public final class MessageType {
      */
     public static final int READ_BALANCES = 53;
 
+    /** Relay to gateway, from protocol version 3: a {@link RelayHealth} with each ledger's {@link HeapCredit}. */
+    public static final int HEALTH_WITH_CREDITS = 54;
+
+    /** Gateway to ledger node, from protocol version 3: varint ledger, varint request id, then varint indexes with sized operations. */
+    public static final int PROBE_WAITS = 55;
+
+    /** Reply to PROBE_WAITS: varint request id, then the sized bit set of the indexes of the operations that could wait. */
+    public static final int WAITS = 56;
+
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
     public static final int ACTIVE_PRINCIPAL = 58;
 

@@ -15,13 +15,22 @@ import java.util.function.Consumer;
  * @param ledgers the state of some of servedLedgers, by ledger index
  */
 public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer, ClusterHealth.Ledger> ledgers) {
-    /** Passes consumer one or more messages of at most maxBytes. */
+    /** Passes consumer one or more HEALTH messages of at most maxBytes. */
     public void encodeMessages(int maxBytes, Consumer<ByteWriter> consumer) {
-        var message = new ByteWriter().writeByte(MessageType.HEALTH).writeVarint(position);
+        encodeMessages(MessageType.HEALTH, maxBytes, consumer);
+    }
+
+    /** type is HEALTH or HEALTH_WITH_CREDITS. */
+    public void encodeMessages(int type, int maxBytes, Consumer<ByteWriter> consumer) {
+        var message = new ByteWriter().writeByte(type).writeVarint(position);
         int headerBytes = message.writeSizedBytes(servedLedgers.toByteArray()).getLength();
         var entry = new ByteWriter();
         ledgers.forEach((index, ledger) -> {
-            ledger.encode(entry.clear().writeVarint(index));
+            entry.clear().writeVarint(index);
+            if (type == MessageType.HEALTH_WITH_CREDITS) {
+                ledger.credit().encode(entry);
+            }
+            ledger.encode(entry);
             if (message.getLength() + entry.getLength() > maxBytes) {
                 consumer.accept(message);
                 message.truncate(headerBytes);
@@ -31,11 +40,18 @@ public record RelayHealth(long position, BitSet servedLedgers, SortedMap<Integer
         consumer.accept(message);
     }
 
-    /** Decodes a message after its type. */
+    /** Decodes a HEALTH message after its type. */
     public static RelayHealth decode(ByteReader in) {
+        return decode(MessageType.HEALTH, in);
+    }
+
+    /** Decodes a message after its type, which is HEALTH or HEALTH_WITH_CREDITS. */
+    public static RelayHealth decode(int type, ByteReader in) {
         var health = new RelayHealth(in.readVarint(), BitSet.valueOf(in.readSizedBytes()), new TreeMap<>());
         while (in.hasRemaining()) {
-            health.ledgers.put(in.readVarintAsInt(), ClusterHealth.Ledger.decode(in));
+            int index = in.readVarintAsInt();
+            HeapCredit credit = type == MessageType.HEALTH_WITH_CREDITS ? HeapCredit.decode(in) : HeapCredit.UNKNOWN;
+            health.ledgers.put(index, ClusterHealth.Ledger.decode(in, credit));
         }
         return health;
     }

@@ -325,7 +325,7 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         }
     }
 
-    private int getTag(long account, long slot) {
+    int getTag(long account, long slot) {
         return sums.resolveTag(table.getTag(slot), account);
     }
 

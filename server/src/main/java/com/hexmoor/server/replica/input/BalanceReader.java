@@ -80,7 +80,7 @@ public final class BalanceReader {
 
     /** Returns the most that the waiting reads add to the engine's estimate of its heap. */
     long estimateWaitingBytes() {
-        return (long) waitingCount * QueuePool.WAITING_READ_BYTES;
+        return (long) waitingCount * QueuePool.WAITING_ENTRY_BYTES;
     }
 
     void read(Request request) {

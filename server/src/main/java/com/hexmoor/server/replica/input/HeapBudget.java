@@ -31,8 +31,15 @@ public final class HeapBudget {
 
     /** A slot of 32 bytes at the account table's lowest load, and 5% for openings that stale reports let through. */
     private static final int ACCOUNT_BYTES = 51;
-    /** A stalled check with its operation and that operation's other leg. */
-    private static final int STALLED_CHECK_BYTES = 640;
+    // Fractions of the heap for undecided operations.
+    /** While a replica is stalled, a node above this takes no operation that would wait. */
+    private static final double SATURATED_FRACTION = 0.75;
+    /** Gateways admit only so much that the node stays below this if all of it has to wait. */
+    private static final double CREDIT_FRACTION = 0.8;
+    /** Keeps admission going while a replica's backlog fills the graph. */
+    private static final double MIN_CREDIT_FRACTION = 0.02;
+    /** For the operations that pass a stalled backlog. */
+    private static final double MIN_STALLED_CREDIT_FRACTION = 0.1;
 
     private final NodeRuntime runtime;
     private final long usableBytes;
@@ -77,6 +84,10 @@ public final class HeapBudget {
         return usableBytes * percent / 100;
     }
 
+    private boolean hasStalledReplica() {
+        return sumShares(share -> share.isStalled ? 1 : 0) > 0;
+    }
+
     private long sumShares(ToLongFunction<Share> getValue) {
         long sum = 0;
         for (int ledger : runtime.getSelf().ledgers()) {
@@ -92,8 +103,8 @@ public final class HeapBudget {
         private volatile long graphBytes;
 
         private volatile int waitingReadCount;
-        private long stalledBytes;
-        private long accountCount;
+        private volatile boolean isStalled;
+        private volatile long accountCount;
 
         private Share(double fraction) {
             this.fraction = fraction;
@@ -130,25 +141,46 @@ public final class HeapBudget {
             if (graphBytes <= maxGraphBytes * fraction / 4) {
                 return false;
             }
+            // A pause would last as long as the stall, so a burst that outgrew its credit may use the accounts' free
+            // heap.
+            long limitBytes = maxGraphBytes
+                    + (hasStalledReplica() ? Math.min(maxGraphBytes, getFreeAccountCount() * ACCOUNT_BYTES) : 0);
             // Every replica can overshoot by one slice, so far above the limit none keeps its whole part.
             return sumShares(share -> share.graphBytes)
-                    > (graphBytes > maxGraphBytes * fraction ? maxGraphBytes : maxGraphBytes * 3 / 2);
+                    > limitBytes + (graphBytes > maxGraphBytes * fraction ? 0 : maxGraphBytes / 2);
         }
 
         void setGraphBytes(long newGraphBytes) {
             graphBytes = newGraphBytes;
         }
 
-        /** Records the replica's stalled checks, and returns whether they take half of what its graph may. */
-        boolean checkSaturated(int stalledCheckCount) {
-            stalledBytes = (long) stalledCheckCount * STALLED_CHECK_BYTES;
-            return 2 * stalledBytes > maxGraphBytes * fraction
-                    && 2 * sumShares(share -> share.stalledBytes) > maxGraphBytes;
+        /** Records whether the replica's oldest undecided operation has stopped making progress. */
+        void setStalled(boolean newIsStalled) {
+            isStalled = newIsStalled;
+        }
+
+        boolean isStalled() {
+            return isStalled;
+        }
+
+        /** Returns whether the node must take no more operations that would wait. */
+        boolean isSaturated() {
+            return hasStalledReplica() && sumShares(share -> share.graphBytes) >= maxGraphBytes * SATURATED_FRACTION;
+        }
+
+        /** Returns the size of the operations that gateways may admit before the next report. */
+        long getCreditBytes() {
+            double freeBytes = maxGraphBytes * CREDIT_FRACTION - sumShares(share -> share.graphBytes);
+            // A debit that waits for a stalled transfer takes about twice the size that gateways count.
+            double nodeBytes = hasStalledReplica()
+                    ? Math.max(freeBytes / 2, maxGraphBytes * MIN_STALLED_CREDIT_FRACTION)
+                    : Math.max(freeBytes, maxGraphBytes * MIN_CREDIT_FRACTION);
+            return (long) (nodeBytes * fraction);
         }
 
         /** Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. */
         long getMaxWaitingReadCount() {
-            long nodeCount = Math.max(FrameLimits.MAX_ITEMS, maxGraphBytes / 4 / QueuePool.WAITING_READ_BYTES);
+            long nodeCount = Math.max(FrameLimits.MAX_ITEMS, maxGraphBytes / 4 / QueuePool.WAITING_ENTRY_BYTES);
             long otherCount = sumShares(share -> share.waitingReadCount) - waitingReadCount;
             return Math.max((long) (nodeCount * fraction), nodeCount - otherCount);
         }

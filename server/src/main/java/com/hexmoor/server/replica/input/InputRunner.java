@@ -1,16 +1,23 @@
 package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.SliceInput;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.Version1History;
 import com.hexmoor.server.storage.ids.IdIndex;
+import com.hexmoor.server.wire.HeapCredit;
+import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +36,9 @@ public final class InputRunner {
 
     /** Every checkpoint, rescan and repair round takes time for each stalled check, whatever the heap. */
     private static final int MAX_STALLED_CHECKS = 125_000;
+
+    /** A replica is stalled once its oldest undecided operation has been the same for this long. */
+    private static final long STALL_NANOS = 200_000_000;
 
     private final LedgerEngine engine;
     private final Inbox inbox;
@@ -49,6 +59,9 @@ public final class InputRunner {
     private boolean isReplayingOwnHistory = true;
     /** The input executed since the last {@link #doWork}. */
     private int turnBytes;
+
+    private long decidedPosition;
+    private long lastProgressNanos;
 
     private @Nullable CorruptDataException workerFailure;
 
@@ -113,6 +126,11 @@ public final class InputRunner {
         long deadline = Math.min(executeInput(nowNanos, diskFull), engine.doWork(nowNanos));
         balances.doWork();
         memory.setGraphBytes(estimateOperationBytes());
+        if (engine.getUndecidedCount() == 0 || engine.getDecidedPosition() != decidedPosition) {
+            decidedPosition = engine.getDecidedPosition();
+            lastProgressNanos = nowNanos;
+        }
+        memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
         turnBytes = 0;
         return deadline;
     }
@@ -120,8 +138,9 @@ public final class InputRunner {
     public ReplicaReport createReport(boolean available) {
         var saturatedAccounts = new ArrayList<Long>();
         int stalledCheckCount = engine.findSaturatedAccounts(maxUnsettledPerAccount, saturatedAccounts);
-        boolean saturated = memory.checkSaturated(stalledCheckCount)
-                || stalledCheckCount >= Math.min(MAX_STALLED_CHECKS, maxUndecidedCount / 2);
+        boolean saturated = memory.isSaturated()
+                || stalledCheckCount >= MAX_STALLED_CHECKS
+                || (memory.isStalled() && engine.getUndecidedCount() >= maxUndecidedCount / 2);
         memory.setAccountCount(engine.getAccountCount());
         return new ReplicaReport(
                 engine.getCursor().position(),
@@ -132,6 +151,23 @@ public final class InputRunner {
                 (int) (idIndex.getLocalCheckDelayNanos() / 1_000_000),
                 memory.getFreeAccountCount(),
                 idIndex.pollStatus());
+    }
+
+    public HeapCredit computeCredit() {
+        return new HeapCredit(engine.getCursor().position(), memory.getCreditBytes(), engine.getUndecidedCount() > 0);
+    }
+
+    /** Answers a PROBE_WAITS message, after its ledger. */
+    public void onProbeWaits(Link link, ByteReader request, long nowNanos) {
+        var reply = new ByteWriter().writeByte(MessageType.WAITS).writeVarint(request.readVarint());
+        var waitingItems = new BitSet();
+        var operation = new Operation();
+        while (request.hasRemaining()) {
+            int itemIndex = request.readVarintAsInt();
+            OperationCodec.decode(request.readSection(), operation);
+            waitingItems.set(itemIndex, engine.predictWait(operation, nowNanos));
+        }
+        link.send(reply.writeSizedBytes(waitingItems.toByteArray()));
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */

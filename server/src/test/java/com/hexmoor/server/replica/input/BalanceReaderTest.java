@@ -67,7 +67,7 @@ class BalanceReaderTest {
         }
 
         assertThat(harness.engine.estimateUndecidedBytes() - initialBytes)
-                .isEqualTo(10_000L * QueuePool.WAITING_READ_BYTES);
+                .isEqualTo(10_000L * QueuePool.WAITING_ENTRY_BYTES);
         commitTransfers();
         assertThat(listAnsweredItems().stream().sorted().toList())
                 .isEqualTo(LongStream.rangeClosed(PAYEE_COUNT - 9999, PAYEE_COUNT)

@@ -3,22 +3,19 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.ArrayDeque;
 
-/**
- * Counts this gateway's account openings that the replicas' reports of free accounts do not yet reflect. Ledgers share
- * their node's heap, so one count covers all of them.
- */
-final class UnreportedOpenings {
-    private record Appended(int openingCount, long appendNanos) {}
+/** Counts the units of a replica's resource that this gateway has admitted, and that no report reflects yet. */
+final class UnreportedUsage {
+    private record Appended(long unitCount, long appendNanos) {}
 
-    private record Placed(int openingCount, long maxPosition) {}
+    private record Placed(long unitCount, long maxPosition) {}
 
     private final SequencerClient sequencer;
     private final ArrayDeque<Appended> appended = new ArrayDeque<>();
     private final ArrayDeque<Placed> placed = new ArrayDeque<>();
-    private int openChunkCount;
+    private long openChunkCount;
     private long totalCount;
 
-    UnreportedOpenings(SequencerClient sequencer) {
+    UnreportedUsage(SequencerClient sequencer) {
         this.sequencer = sequencer;
     }
 
@@ -26,9 +23,9 @@ final class UnreportedOpenings {
         return totalCount;
     }
 
-    void addOpening() {
-        openChunkCount++;
-        totalCount++;
+    void addUnits(long unitCount) {
+        openChunkCount += unitCount;
+        totalCount += unitCount;
     }
 
     void onChunkAppended(long nowNanos) {
@@ -38,14 +35,14 @@ final class UnreportedOpenings {
         }
     }
 
-    /** Drops the openings at or before reportedPosition, which every ledger's report has reached. */
+    /** Drops the units of the operations at or before reportedPosition. */
     void removeReported(long reportedPosition, long nowNanos) {
         long oldestUnplacedNanos = nowNanos - sequencer.getUnplacedAgeNanos(nowNanos);
         while (!appended.isEmpty() && appended.getFirst().appendNanos < oldestUnplacedNanos) {
-            placed.add(new Placed(appended.removeFirst().openingCount, sequencer.getCommittedPosition()));
+            placed.add(new Placed(appended.removeFirst().unitCount, sequencer.getCommittedPosition()));
         }
         while (!placed.isEmpty() && placed.getFirst().maxPosition <= reportedPosition) {
-            totalCount -= placed.removeFirst().openingCount;
+            totalCount -= placed.removeFirst().unitCount;
         }
     }
 }

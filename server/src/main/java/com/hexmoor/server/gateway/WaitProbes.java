@@ -1,0 +1,160 @@
+package com.hexmoor.server.gateway;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.runtime.MessageFragments;
+import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.HeapCredit;
+import com.hexmoor.server.wire.MessageType;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Asks the replicas whether the operations on a saturated ledger or account would wait, so that admission refuses only those.
+ * Every ledger of an operation must answer, which also shows that none of them has just been lost. All live replicas get the
+ * request, so that each knows the debits that are about to be admitted, and the first answer counts.
+ */
+final class WaitProbes {
+    /** How long a probe's answers are awaited and valid. Replicas reserve the cleared debits for at least as long. */
+    private static final long VALIDITY_NANOS = 500_000_000;
+    /** After this time a probe is repeated for which some ledger had no usable link. */
+    private static final long UNSENT_RETRY_NANOS = 20_000_000;
+
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_COUNT = 16_384;
+
+    /** The answers for the items of one frame, by item index. */
+    static final class Probe {
+        private final BitSet probedItems = new BitSet();
+        private final BitSet waitingItems = new BitSet();
+        /** The ledgers that have yet to answer. */
+        private final byte[] pendingCounts;
+
+        private long expiryNanos;
+
+        private Probe(int itemCount) {
+            pendingCounts = new byte[itemCount];
+        }
+
+        private boolean coversItem(int itemIndex, long nowNanos) {
+            return nowNanos < expiryNanos && probedItems.get(itemIndex);
+        }
+    }
+
+    /** The items of probe about which one ledger is asked. */
+    private record Request(Probe probe, BitSet items) {}
+
+    private record UnsentRequest(long id, BitSet items, ByteWriter message, List<Link> links) {}
+
+    private final NodeRuntime runtime;
+    private final AdmissionControl admission;
+    private final RelayViews relayViews;
+    private final PeerLinks links;
+    /** By id, oldest first. */
+    private final LinkedHashMap<Long, Request> requests = new LinkedHashMap<>();
+
+    private long lastRequestId;
+
+    WaitProbes(NodeRuntime runtime, AdmissionControl admission, RelayViews relayViews) {
+        this.runtime = runtime;
+        this.admission = admission;
+        this.relayViews = relayViews;
+        links = new PeerLinks(runtime);
+    }
+
+    /** Returns whether it is known if the next item of frame would wait. */
+    static boolean hasAnswer(QueuedFrame frame, long nowNanos) {
+        Probe probe = frame.probe;
+        return probe != null
+                && probe.coversItem(frame.nextItemIndex, nowNanos)
+                && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.waitingItems.get(frame.nextItemIndex));
+    }
+
+    /** Returns whether the next item of frame is known not to wait. */
+    static boolean isCleared(QueuedFrame frame, long nowNanos) {
+        Probe probe = frame.probe;
+        return probe != null && hasAnswer(frame, nowNanos) && !probe.waitingItems.get(frame.nextItemIndex);
+    }
+
+    /** Unless a probe covers the next item of connection, probes its frame and each later one that has no valid probe. */
+    void startProbes(ClientConnection connection, RetryFilter.ItemDecoder decoder, long nowNanos) {
+        QueuedFrame first = connection.queuedFrames.getFirst();
+        if (first.probe != null && first.probe.coversItem(first.nextItemIndex, nowNanos)) {
+            return;
+        }
+        first.probe = null;
+        while (!requests.isEmpty() && nowNanos >= requests.firstEntry().getValue().probe.expiryNanos) {
+            requests.pollFirstEntry();
+        }
+        for (QueuedFrame frame : connection.queuedFrames) {
+            boolean needsProbe = frame.probe == null || nowNanos >= frame.probe.expiryNanos;
+            if (requests.size() >= MAX_REQUEST_COUNT
+                    || (needsProbe && !probeFrame(connection, frame, decoder, nowNanos))) {
+                return;
+            }
+        }
+    }
+
+    /** Handles a WAITS message after its type byte. */
+    void onWaits(ByteReader message) {
+        Request request = requests.remove(message.readVarint());
+        if (request != null) {
+            request.probe.waitingItems.or(BitSet.valueOf(message.readSizedBytes()));
+            request.items.stream().forEach(itemIndex -> request.probe.pendingCounts[itemIndex]--);
+        }
+    }
+
+    /** Returns whether the requests were sent. */
+    private boolean probeFrame(
+            ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
+        var probe = new Probe(frame.itemCount);
+        frame.probe = probe;
+        var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
+        var items = new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());
+        for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
+            int offset = items.getOffset();
+            Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
+            if (operation == null || admission.findProbeCause(operation) == null) {
+                continue;
+            }
+            probe.probedItems.set(itemIndex);
+            probe.pendingCounts[itemIndex] = (byte) operation.participantCount;
+            for (int index = 0; index < operation.participantCount; index++) {
+                UnsentRequest request =
+                        requestsByLedger.computeIfAbsent(operation.participants[index], this::createRequest);
+                request.items.set(itemIndex);
+                request.message.writeVarint(itemIndex).writeBytes(items.getArray(), offset, items.getOffset() - offset);
+            }
+        }
+        // A probe that is about to be repeated must not reserve its debits on any ledger.
+        boolean isSent = requestsByLedger.values().stream().noneMatch(request -> request.links.isEmpty());
+        if (isSent) {
+            for (UnsentRequest request : requestsByLedger.values()) {
+                requests.put(request.id, new Request(probe, request.items));
+                request.links.forEach(link -> MessageFragments.sendMessage(link, request.message));
+            }
+        }
+        probe.expiryNanos = nowNanos + (isSent ? VALIDITY_NANOS : UNSENT_RETRY_NANOS);
+        return isSent;
+    }
+
+    private UnsentRequest createRequest(int ledger) {
+        var message = new ByteWriter()
+                .writeByte(MessageType.PROBE_WAITS)
+                .writeVarint(ledger)
+                .writeVarint(++lastRequestId);
+        // A new link has its protocol version only after the peer's greeting.
+        List<Link> usableLinks = relayViews.findLiveNodes(ledger).stream()
+                .map(links::getLink)
+                .filter(link -> link.isOpen()
+                        && link.getQueuedBytes() <= MAX_QUEUED_BYTES
+                        && runtime.getProtocolVersion(link) >= HeapCredit.PROTOCOL_VERSION)
+                .toList();
+        return new UnsentRequest(lastRequestId, new BitSet(), message, usableLinks);
+    }
+}

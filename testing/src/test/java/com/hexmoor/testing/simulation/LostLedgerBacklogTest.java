@@ -1,0 +1,184 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.MILLISECOND;
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * While EUR has no running copy, whatever waits for it does not stop USD and GBP. Each of their nodes has 8 MiB for undecided
+ * operations.
+ */
+class LostLedgerBacklogTest {
+    private static final List<String> LEDGERS = List.of("USD", "EUR", "GBP");
+    private static final long MAKER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long FIRST_CUSTOMER = 5_000_000;
+    private static final int PAYEE_COUNT = 60;
+
+    private final StartedCluster cluster = new StartedCluster(
+            new Topology(LEDGERS, 3, 1, 0, 0), Map.of("hash_range_bits", "12"), Link.MAX_MESSAGE_BYTES);
+    private final Scheduler scheduler = cluster.context.getScheduler();
+    private final List<SimulatedMachine> lostMachines =
+            cluster.context.findMachines(node -> node.ledgers().contains(1));
+    private long nextId = 1L << 40;
+
+    @Test
+    void independentTransfersCommitThroughTenMinutesWithEightThousandWaiting() {
+        openCustomers("USD", 8000);
+        loseLedger();
+        submitOperations(8000, customer -> createExchange("EUR", MAKER + 1, "USD", customer, 1));
+        scheduler.runFor(SECOND);
+        assertThat(countWaitingOnUsd()).isEqualTo(8000);
+
+        for (int round = 0; round < 20; round++) {
+            long firstPayer = FIRST_CUSTOMER + 400L * round;
+            submitOperations(400, index -> Transfer.of(createId(), "USD", firstPayer + index, MAKER, 1));
+            cluster.workload.getAdmin().sendRequest(new Request.ReadTotals(3, 0, ""), _ -> {});
+            scheduler.runFor(29 * SECOND);
+            requireIndependentWork();
+        }
+
+        assertThat(countWaitingOnUsd()).isBetween(8000L, 9000L);
+        requireRecovery();
+    }
+
+    @Test
+    void dependentTransfersDoNotStopAThirdLedger() {
+        openCustomers("USD", 100 * PAYEE_COUNT);
+        openCustomers("GBP", PAYEE_COUNT);
+        loseLedger();
+        submitOperations(100, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+
+        for (int round = 0; round < 15; round++) {
+            long firstPayer = FIRST_CUSTOMER + 200L * round;
+            submitOperations(200, index -> createExchange("USD", firstPayer + index, "GBP", 0, PAYEE_COUNT));
+            requireIndependentWork();
+        }
+
+        requireRecovery();
+    }
+
+    @Test
+    void burstBeforeTheLossIsNoticedFitsTheHeap() {
+        openCustomers("USD", PAYEE_COUNT);
+        loseLedger();
+
+        submitOperations(4000, _ -> createExchange("EUR", MAKER + 1, "USD", 0, PAYEE_COUNT));
+        scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    @Test
+    void saturatedAccountTakesExactlyTheDebitsThatPassUnderEveryOutcome() {
+        openCustomers("USD", 1);
+        loseLedger();
+        submitOperations(100, _ -> createExchange("EUR", MAKER + 1, "USD", 0, 1));
+        submitOperations(50, _ -> Transfer.of(createId(), "USD", FIRST_CUSTOMER, MAKER, 1));
+        submitOperations(1, _ -> Transfer.of(createId(), "USD", MAKER, FIRST_CUSTOMER, 10));
+        scheduler.runFor(2 * SECOND);
+
+        List<SimulatedClient.Call> debits =
+                submitOperations(20, _ -> Transfer.of(createId(), "USD", FIRST_CUSTOMER, MAKER, 1));
+        scheduler.runFor(500 * MILLISECOND);
+
+        assertThat(debits.subList(0, 10)).allMatch(call -> call.getLastResult().isCommitted());
+        assertThat(debits.subList(10, 20)).allMatch(call -> call.getLastResult().code() == ResultCode.OVERLOADED);
+        assertThat(countWaitingOnUsd()).isEqualTo(150);
+        requireRecovery();
+    }
+
+    /** The transfers use the makers, on which other transfers wait. */
+    private void requireIndependentWork() {
+        List<List<String>> ledgerSets = List.of(List.of("USD"), List.of("GBP"), List.of("USD", "GBP"));
+        List<SimulatedClient.Call> calls = submitOperations(
+                ledgerSets.size(),
+                index -> cluster.workload
+                        .getGenerator()
+                        .createPairTransfer(ledgerSets.get(index), AccountUniverse.FUNDED_ACCOUNTS));
+        long idle = AccountUniverse.PROBE_ACCOUNTS.getFirst();
+        var replies = new ArrayList<Reply>();
+        var read =
+                new Request.ReadBalances(0, List.of(new Request.AccountKey(0, idle), new Request.AccountKey(2, idle)));
+        cluster.workload.getAdmin().sendRequest(read, replies::add);
+        scheduler.runFor(SECOND);
+
+        assertThat(calls)
+                .allMatch(call -> call.isFinished() && call.getLastResult().isCommitted());
+        assertThat(replies).singleElement().isInstanceOf(Reply.Balances.class);
+    }
+
+    private void requireRecovery() {
+        lostMachines.forEach(SimulatedMachine::resume);
+        scheduler.runFor(20 * SECOND);
+        new FinalAudit(cluster.context, cluster.workload.getAdmin()).auditCluster();
+    }
+
+    private void loseLedger() {
+        lostMachines.forEach(SimulatedMachine::pause);
+    }
+
+    private void openCustomers(String ledger, int accountCount) {
+        cluster.workload.submitOperations(
+                cluster.workload.getAdmin(),
+                IntStream.range(0, accountCount)
+                        .<LedgerOperation>mapToObj(index -> new AccountOpening(ledger, FIRST_CUSTOMER + index, 0, 0))
+                        .toList());
+        cluster.requireFinished(10 * SECOND);
+        scheduler.runFor(SECOND);
+    }
+
+    /** Debits payer by 1, and credits 1 to each of payeeCount customers from firstCustomerIndex on. */
+    private Transfer createExchange(
+            String sourceLedger, long payer, String targetLedger, int firstCustomerIndex, int payeeCount) {
+        var legs = new ArrayList<>(List.of(
+                new Leg(sourceLedger, payer, -1),
+                new Leg(sourceLedger, MAKER, 1),
+                new Leg(targetLedger, MAKER, -payeeCount)));
+        IntStream.range(firstCustomerIndex, firstCustomerIndex + payeeCount)
+                .forEach(index -> legs.add(new Leg(targetLedger, FIRST_CUSTOMER + index, 1)));
+        return Transfer.of(createId(), legs.toArray(Leg[]::new));
+    }
+
+    /** The client abandons each call after a few refusals or timeouts. */
+    private List<SimulatedClient.Call> submitOperations(
+            int operationCount, IntFunction<LedgerOperation> createOperation) {
+        List<SimulatedClient.Call> calls = IntStream.range(0, operationCount)
+                .mapToObj(
+                        index -> new SimulatedClient.Call(createOperation.apply(index), true, scheduler.getNowNanos()))
+                .toList();
+        cluster.workload.getAdmin().submitCalls(calls);
+        return calls;
+    }
+
+    private long countWaitingOnUsd() {
+        return cluster.getMachine("ledger-usd-0")
+                .getStatus()
+                .replicas()
+                .getFirst()
+                .waitingCount();
+    }
+
+    private TransferId createId() {
+        return TransferId.of(nextId++);
+    }
+}
