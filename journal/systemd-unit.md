@@ -5,7 +5,7 @@
 **How it showed, and the cause.** `ProtectSystem=strict` makes a `file:` archive read-only. The unit did not wait for remote mounts, and `Restart=always` restarted a removed node forever.
 `ProtectHome=yes` also hid `~/.aws`.
 
-**Fix.** `ProtectSystem=full`, `ProtectHome=read-only`, `After=remote-fs.target` and `Restart=on-failure`. A removed node also exits 0 at a later start, unless its own `cluster.toml` lists the removal, which the launcher refuses with 1. `RequiresMountsFor=` is not used,
+**Fix.** `ProtectSystem=full`, `ProtectHome=read-only`, `After=remote-fs.target` and `Restart=on-failure`. A removed node also exits 0 at a later start. `RequiresMountsFor=` is not used,
 because a node must run through an outage of the archive.
 
 **Checked.** `systemd-analyze verify` of systemd 252 accepts the unit. In a mount namespace with `/usr`, `/etc` and `/home` read-only, a cluster wrote to its archive and had no problems; with the archive

@@ -5,9 +5,11 @@ import com.hexmoor.server.bootstrap.NodeMain;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.RemovedNodeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -49,10 +51,12 @@ public final class NodeCommand implements Callable<Integer> {
         if (printsJvmOptions) {
             ClusterConfig stored = ClusterToml.read(files.getClusterFile());
             ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(settings));
-            command.commandLine()
-                    .getOut()
-                    .println(String.join(
-                            " ", JvmOptions.createForThisMachine(cluster).listOptions(cluster.getNode(nodeId))));
+            try {
+                List<String> options = JvmOptions.createForThisMachine(cluster).listOptions(cluster.getNode(nodeId));
+                command.commandLine().getOut().println(String.join(" ", options));
+            } catch (RemovedNodeException _) {
+                // The launcher then starts the node without options, and it logs its removal and exits 0.
+            }
         } else {
             NodeMain.run(files, nodeId, dataDirectory, settings);
         }

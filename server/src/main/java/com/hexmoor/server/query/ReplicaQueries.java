@@ -94,6 +94,11 @@ public final class ReplicaQueries {
         }
     }
 
+    /** Returns the number of times that a query has found a common checkpoint damaged. */
+    public long getDamagedObjectCount() {
+        return pastAccounts == null ? 0 : pastAccounts.getDamagedCount();
+    }
+
     /** Returns when to call again. It throws CorruptDataException if a lookup reads a damaged record. */
     public long doWork(long nowNanos) {
         summarySpace.doWork(nowNanos, view.getHistory(), queues.statementQueue);

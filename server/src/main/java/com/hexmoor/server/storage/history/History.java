@@ -119,6 +119,17 @@ public final class History {
         return deletable;
     }
 
+    long getRetainedPosition() {
+        return retainedPosition;
+    }
+
+    /** Makes prefix deletable, unless it is retained or no longer archived. */
+    void extendDeletable(SegmentPrefix prefix) {
+        if (prefix.lastPosition() <= retainedPosition && prefix.segmentCount() <= store.archived.segmentCount()) {
+            deletable = deletable.selectLonger(prefix);
+        }
+    }
+
     void setArchived(SegmentPrefix archived) {
         store.archived = archived;
         retainedPrefixes.add(archived);

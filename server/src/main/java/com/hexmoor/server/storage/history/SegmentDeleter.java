@@ -15,6 +15,10 @@ final class SegmentDeleter {
     private final SegmentStore store;
     private final HistoryVolume volume;
     private final BackgroundQueue queue;
+    /** The retained position for which the segments that were archived before this start have been searched. */
+    private long searchedPosition;
+
+    private final long initialArchivedPosition;
     private boolean isBusy;
     private boolean hasFailed;
     private long nextAttemptNanos;
@@ -24,6 +28,7 @@ final class SegmentDeleter {
         this.volume = volume;
         this.queue = queue;
         store = context.store;
+        initialArchivedPosition = store.archived.lastPosition();
     }
 
     /** Returns 0 after a failure, so that the other histories do not wait for this one. */
@@ -32,6 +37,13 @@ final class SegmentDeleter {
     }
 
     long doWork(long nowNanos) {
+        long retainedPosition = context.history.getRetainedPosition();
+        if (!isBusy && searchedPosition < retainedPosition && retainedPosition < initialArchivedPosition) {
+            if (nowNanos < nextAttemptNanos) {
+                return nextAttemptNanos;
+            }
+            startSearch(retainedPosition);
+        }
         if (isBusy || context.history.getDeletable().segmentCount() == store.deleted.segmentCount()) {
             return Long.MAX_VALUE;
         }
@@ -48,6 +60,31 @@ final class SegmentDeleter {
             }
         }
         return nextAttemptNanos;
+    }
+
+    /** The journal has only the end of the archived segments, which may lie after the checkpoint. */
+    private void startSearch(long retainedPosition) {
+        isBusy = true;
+        SegmentPrefix archived = store.archived;
+        SegmentPrefix deletable = context.history.getDeletable();
+        context.compute(
+                queue,
+                _ -> findPrefix(archived, deletable, retainedPosition),
+                prefix -> {
+                    searchedPosition = retainedPosition;
+                    context.history.extendDeletable(prefix);
+                    finishAttempt(false);
+                },
+                () -> finishAttempt(true));
+    }
+
+    /** Returns the longest part of archived that ends at or before position, and at least deletable. */
+    private SegmentPrefix findPrefix(SegmentPrefix archived, SegmentPrefix deletable, long position) {
+        SegmentPrefix prefix = archived;
+        while (prefix.lastPosition() > position && prefix.segmentCount() > deletable.segmentCount()) {
+            prefix = store.readSegment(prefix.segmentCount() - 1, prefix::removeSegment);
+        }
+        return prefix;
     }
 
     private SegmentPrefix verifyNextSegment(SegmentPrefix deleted) {

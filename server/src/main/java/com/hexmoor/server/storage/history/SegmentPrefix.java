@@ -16,6 +16,14 @@ record SegmentPrefix(long segmentCount, long lastPosition, long byteCount) {
                 byteCount + next.shared().file.getSize());
     }
 
+    /** Returns the prefix before last, which is this one's last segment. */
+    SegmentPrefix removeSegment(Segment last) {
+        return new SegmentPrefix(
+                segmentCount - 1,
+                last.readFooter().range().afterPosition(),
+                byteCount - last.shared().file.getSize());
+    }
+
     SegmentPrefix selectLonger(SegmentPrefix other) {
         return other.segmentCount > segmentCount ? other : this;
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -173,7 +172,6 @@ class HistoryArchiveTest {
     }
 
     @Test
-    @ExpectedFailure("Expected size: 4")
     void restartedReplicaDeletesTheSegmentsBeforeItsCheckpoint() {
         var replicas = new ArchivingReplicas(14, KEEP_NOTHING);
         replicas.histories[0].retainAfter(0);
