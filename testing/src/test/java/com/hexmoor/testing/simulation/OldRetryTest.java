@@ -101,7 +101,6 @@ class OldRetryTest {
     }
 
     @Test
-    @ExpectedFailure(FRESH_PROMISE)
     void retryOfAnUnsealedIdLateInAnOutageStallsNoFreshTransfer() {
         checkDebitAfterRetry(400, 20 * SECOND);
     }

@@ -353,7 +353,7 @@ public final class IdIndex {
         return checks.hasChecks() ? runner.getLocalDelayNanos(runtime.getNanoTime()) : 0;
     }
 
-    /** Also probes the archive, if it alone has the records of some unordered ids. */
+    /** Also probes the archive, if it alone has the records of some unordered or unsealed ids. */
     public IdStatus pollStatus() {
         if (probe == null) {
             return IdStatus.NONE;
@@ -362,8 +362,9 @@ public final class IdIndex {
         boolean isStalled = hasSlowChecks()
                 && (runner.getSlowCount() >= STALLED_CHECK_COUNT
                         || checks.getDelayNanos(nowNanos) > STALLED_CHECK_NANOS);
-        boolean needsProbe =
-                records.getLocalPosition() > 0 && partitions.getLocalIntervals().getCount() > 0;
+        boolean needsProbe = records.getLocalPosition() > partitions.getSealedPosition()
+                || (records.getLocalPosition() > 0
+                        && partitions.getLocalIntervals().getCount() > 0);
         return new IdStatus(
                 pollArchivedIntervals().getIdCount(), (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
     }
