@@ -184,9 +184,11 @@ class RecoveryFaultTest {
             for (String id : nodes) {
                 restoreBackup(cluster.getDataDirectory(id));
             }
-            // An archive that is ahead of the log would stop the cluster.
-            FileDamage.deleteTree(directory.resolve(
-                    "archive/" + LocalCluster.open(directory).getConfig().clusterId()));
+            // An archive that is missing or ahead of the log would stop the cluster.
+            Path archiveDirectory = directory.resolve(
+                    "archive/" + LocalCluster.open(directory).getConfig().clusterId());
+            FileDamage.deleteTree(archiveDirectory);
+            Files.createDirectory(archiveDirectory);
             cluster.startAllNodes();
             assertThat(audit.finish().listViolatedPromises()).contains(Promise.ACKNOWLEDGED);
         }
