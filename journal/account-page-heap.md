@@ -15,7 +15,7 @@ Below 2 to 4% of that limit it still takes one.
 **Measured.** In one run with 256 MiB heaps and 1.64 million accounts, 98% of the limit, three concurrent listings at different positions all succeeded with the expected totals. The whole ledger took 13 s,
 and `verify` 9 s.
 
-**Related lead.** `verify` names each node, but for a position more than one checkpoint interval old the node answered from the archive's checkpoint. It now
-uses its own accounts for 16 intervals, if that history is local. There is a limit because any reader can name a node.
+**Related lead.** `verify` names each node, but for a position more than one checkpoint interval old the node answered from the archive's checkpoint. This change made it
+use its own accounts for 16 intervals, which was [not enough](verify-passed-a-diverged-replica.md).
 
 **Tests.** In `QueryAnswersTest`: `aLedgerThatExceedsTheSnapshotMemoryIsReadInPasses`, `snapshotsKeepTheLowestNumbersThatFit` and `aNamedNodeAnswersFromItsOwnAccountsAtAnOldPosition`.

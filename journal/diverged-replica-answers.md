@@ -1,0 +1,29 @@
+# A diverged replica answered wrongly until hashes were compared
+
+**Found by** a model's comparison of the documents with the promises. With one flipped bit in a balance, a simulated replica commits an overdraft and answers reads with the wrong balance.
+
+**Cause.** Nothing checked an account between two scans of the table, and an answer comes from one replica.
+
+**Fix.** Each account record has a 16-bit checksum: the XOR of its other 16-bit words. It covers the number, balance, limit, state, tag and epoch.
+
+- A write changes the checksum by the difference. Recomputing it would make a damaged record valid.
+- A lookup checks every record that it probes, and the empty slot that ends a miss. Otherwise a flipped number would give `account_not_found`.
+- A segment rebuild checks every record, because it would move one with a flipped number out of its probe sequence.
+
+The checksum takes 16 of the epoch's 36 bits, so a record is still 32 bytes. After 2^20 snapshots the table renumbers its epochs in one pass.
+
+**Cost.** A few arithmetic instructions for each probe and write, on the path of every transfer. No format changes.
+
+**Tests.** `AccountTableTest` flips each of a record's 256 bits. `DivergedReplicaTest.flippedBitDecidesNoOutcome` and `flippedBitAnswersNoRead` run a cluster.
+
+## What remains
+
+A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums. That memory includes received input, the amounts and queues of undecided
+transfers, and recent ids. Checksums on those would lower the probability further, and were not built. They cannot close the gap, because a value can change before its checksum is computed.
+
+Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica, and a lone survivor finishes the sequenced transfers.
+Take two runs in which only one replica is reachable: in one it is correct, and in the other it has diverged consistently. No other node holds the ledger's accounts, so none can tell
+the runs apart. The answer must be accepted in the first, so it is accepted in the second. Waiting for a second copy only while one is live would narrow the window without closing it,
+and would give every transfer the latency of the second zone. It was not built either.
+
+The expected failures are `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer` and `DivergedReplicaTest.divergedSurvivorCommitsNoOverdraft`.

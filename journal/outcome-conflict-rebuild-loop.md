@@ -1,0 +1,28 @@
+# One wrong outcome made the correct replicas rebuild forever
+
+**Found by** a model's independent test of damaged disks. A replica with another ledger's checkpoint committed an FX overdraft. Each correct replica then
+rebuilt about 1,400 times, 40 times a second, while the diverged one alone answered reads.
+
+**Cause.** A replica whose checks excluded a received outcome took itself for corrupt. It never passed that position, so no relay had three hashes to compare.
+By reading, with a longer history it would have copied the diverged replica's snapshot instead.
+
+**Fix.** Such a replica keeps its files. It closes, asks its siblings for their outcomes, and loads the files again. If the conflict recurs, it notifies each sibling that has the
+excluded outcome. Whichever copy conflicts with two others rebuilds. All reopenings and rebuilds back off to 5 s.
+
+The tester suggested stopping before the position, and reporting the hash there. The diverged replica has passed that position and has no hash for it, so the vote is on the outcome.
+A replica that stayed open would have to undo half of a plan and the records that its workers had appended; loading the last sync does that with existing code.
+
+**Cost.** With the third replica down and no standby, neither of two conflicting replicas rebuilds, and the ledger refuses transfers. One new message, sent only on links of protocol version 3.
+
+**Measured.** The tester's script, with the checkpoint's checksums recomputed so that the standby still diverges: the standby rebuilt once, and no replica did.
+
+**Tests.** In `DivergedReplicaTest`: `replicasThatReceiveAWrongOutcomeOutvoteItsSender`, `oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns`,
+`divergedReplicaThatReceivesTheRightOutcomeRebuilds` and `wrongOutcomeOnAnotherLedgerDestroysNoCorrectState`.
+
+## Still open: another ledger stores the wrong outcome
+
+A ledger takes another's reads from one replica. It cannot require two, because a lone survivor or standby must finish the sequenced transfers
+([the argument](diverged-replica-answers.md#what-remains)). In the measured run every USD copy therefore stopped at that transfer, with its files intact, and the ledger stayed unavailable.
+
+No continuation keeps the promises. A rejection changes an acknowledged outcome, and everything on other ledgers that followed from it. A commit puts an overdraft into the correct replicas,
+and may name an account that does not exist. Neither was built. `ledgerResumesAfterAnotherHasStoredItsWrongOutcome` is the expected failure.
