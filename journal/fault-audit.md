@@ -8,7 +8,7 @@ that is not fixed.
 - **A truncated history journal can lose outcomes unnoticed** (seed 24000417). A replica checks only that its journal reaches the checkpoint's
   position, which also holds if the lost frame had only outcomes. Three committed records stayed undecided, and reached the archive so.
   `UndoLog` skips undecided records, so by our reading that replica can give wrong accounts at a past position. A restore from such an
-  archive was not tested.
+  archive was not tested. It has since been [fixed](journal-without-its-outcomes.md).
 - Seed 25021952 reaches the simulator's limit on events. We did not find the cause.
 - During a 24 s archive outage, throughput with tight makers fell to about half. Retries that were sequenced before the outage was
   noticed hold the makers' accounts.

@@ -28,7 +28,14 @@ class ArchivedSnapshotTest {
     private static final String MANIFEST_NAME = "manifest";
 
     private final DamageCluster cluster = new DamageCluster(Map.of(
-            "archive_url", "file:/archive", "archive_interval_millis", "200", "common_checkpoint_positions", "128"));
+            "archive_url",
+            "file:/archive",
+            "archive_interval_millis",
+            "200",
+            "common_checkpoint_positions",
+            "128",
+            "history_segment_bytes",
+            "1048576"));
     private final SimulatedArchive archive = cluster.context.getCluster().getArchive();
 
     @Test
@@ -50,12 +57,13 @@ class ArchivedSnapshotTest {
 
     /** An earlier release uploaded such snapshots. */
     @ParameterizedTest
-    @CsvSource({"full, true", "full, false", "journal, false", "segment, false"})
+    @CsvSource({"full, true", "full, false", "journal, false", "run, false", "segment, false"})
     void restoreUsesTheOlderSnapshot(String nameSuffix, boolean keepsFirstBlock) {
-        advancePosition(1100);
+        advancePosition(1300);
         List<String> directories = listSnapshots();
         assertThat(directories).hasSize(2);
         SnapshotManifest manifest = readManifest(archive, directories.getLast());
+        assertThat(restoreManifest()).isEqualTo(manifest);
         FileEntry entry = manifest.files().stream()
                 .filter(file -> file.name().endsWith(nameSuffix))
                 .findFirst()
@@ -69,15 +77,7 @@ class ArchivedSnapshotTest {
         }
         ChecksummedObjects.write(archive, directories.getLast() + MANIFEST_NAME, manifest.encode(new ByteWriter()));
 
-        var target = new SimulatedArchive(cluster.context.getRandom().source());
-        new ClusterBackup(archive)
-                .copyImages(
-                        target,
-                        4096,
-                        "file:/old",
-                        cluster.context.getCluster().getConfig().clusterId());
-        assertThat(readManifest(target, "ledgers/USD/restore/snapshot/"))
-                .isEqualTo(readManifest(archive, directories.getFirst()));
+        assertThat(restoreManifest()).isEqualTo(readManifest(archive, directories.getFirst()));
     }
 
     @Test
@@ -136,6 +136,17 @@ class ArchivedSnapshotTest {
     private SnapshotManifest restoreSnapshot(SimulatedArchive source) {
         var target = new SimulatedArchive(cluster.context.getRandom().source());
         new ClusterBackup(source)
+                .copyImages(
+                        target,
+                        4096,
+                        "file:/old",
+                        cluster.context.getCluster().getConfig().clusterId());
+        return readManifest(target, "ledgers/USD/restore/snapshot/");
+    }
+
+    private SnapshotManifest restoreManifest() {
+        var target = new SimulatedArchive(cluster.context.getRandom().source());
+        new ClusterBackup(archive)
                 .copyImages(
                         target,
                         4096,
