@@ -435,6 +435,11 @@ final class AdmissionControl {
         return null;
     }
 
+    /** Returns whether operation is an account opening that its ledger has no memory for. */
+    boolean exceedsAccountCapacity(Operation operation) {
+        return operation.type == Operation.OPEN_ACCOUNT && gates[operation.ledger].load.freeAccountCount() <= 0;
+    }
+
     /** Between reports each gateway uses an equal part of the free accounts, so together they do not exceed them. */
     private @Nullable RefusalCause checkAccountCapacity(LedgerGate gate) {
         long freeCount = gate.load.freeAccountCount();

@@ -100,6 +100,10 @@ final class RetryFilter {
     }
 
     private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
+        // Such an opening is never sequenced, so only a lookup can recognize a repeat.
+        if (admission.exceedsAccountCapacity(operation)) {
+            return true;
+        }
         long principal = connection.getToken().principalNumber();
         if (!connection.retryScore.isResending(minRetryCount) && !lookups.mayNeedArchive(principal, operation)) {
             return false;
@@ -108,9 +112,10 @@ final class RetryFilter {
                 || lookups.mayStall(principal, operation);
     }
 
-    /** While the archive answers, a lookup only saves work, so a backlog of lookups causes no refusal. */
+    /** While the archive answers, most lookups only save work, so their backlog causes no refusal. */
     private Verdict skipLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
-        return lookups.mayStall(connection.getToken().principalNumber(), operation)
+        return admission.exceedsAccountCapacity(operation)
+                        || lookups.mayStall(connection.getToken().principalNumber(), operation)
                 ? refuseItem(connection, frame, backlogged)
                 : Verdict.ADMIT;
     }
