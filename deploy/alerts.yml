@@ -89,6 +89,14 @@ groups:
         annotations:
           summary: "The archive of ledger {{ $labels.ledger }} has a missing or damaged object."
           runbook: docs/operations.md#warnings
+      - alert: HexmoorBackupIncomplete
+        # A sequencer warns only about the backup. The replicas' warnings have alerts of their own.
+        expr: hexmoor_node_warnings > 0 and on (instance) hexmoor_node_info{role="sequencer"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} warns about the backup; see hexmoor status."
+          runbook: docs/operations.md#warnings
       - alert: HexmoorColdChecksRising
         expr: rate(hexmoor_replica_id_cold_checks_total[5m]) > 100 + 0.1 * rate(hexmoor_replica_decided_total[5m])
         for: 10m

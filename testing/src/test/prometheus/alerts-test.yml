@@ -67,6 +67,22 @@ tests:
             exp_annotations:
               summary: "a reports a problem; see hexmoor status."
               runbook: docs/operations.md#status
+  - name: HexmoorBackupIncomplete
+    interval: 1m
+    input_series:
+      - {series: 'hexmoor_node_info{instance="a", role="sequencer"}', values: 1x19}
+      - {series: 'hexmoor_node_warnings{instance="a"}', values: 0x9 1x9}
+      - {series: 'hexmoor_node_info{instance="b", role="ledger"}', values: 1x19}
+      - {series: 'hexmoor_node_warnings{instance="b"}', values: 1x19}
+    alert_rule_test:
+      - {alertname: HexmoorBackupIncomplete, eval_time: 12m}
+      - alertname: HexmoorBackupIncomplete
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: "a warns about the backup; see hexmoor status."
+              runbook: docs/operations.md#warnings
   - name: HexmoorNoLeader
     interval: 1m
     input_series:

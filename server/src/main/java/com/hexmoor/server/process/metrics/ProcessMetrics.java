@@ -37,6 +37,10 @@ public final class ProcessMetrics {
                 "node_problems",
                 "Problems that status lists.",
                 () -> status.get().problems().size());
+        runtime.registerMetric(
+                "node_warnings",
+                "Warnings that status lists.",
+                () -> status.get().warnings().size());
         runtime.registerMetric("disk_free_bytes", "Free space for the data directory.", () ->
                 (double) runtime.getDisk().getFreeBytes());
         runtime.registerMetric("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", () ->
