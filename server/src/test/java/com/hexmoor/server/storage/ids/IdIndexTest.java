@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import java.util.List;
@@ -87,6 +88,35 @@ class IdIndexTest {
         assertThat(fixture.harness.getDisk().getUsedBytes()).isLessThan(12 * 200_000);
         fixture.restartAfterPowerLoss();
         fixture.checkLookups(10);
+    }
+
+    @Test
+    @ExpectedFailure("cold checks beside another principal")
+    void onePrincipalsIdsCostAnotherNoColdChecks() {
+        long ownCheckCount = countChecksAfterOtherIds(0);
+        assertThat(ownCheckCount).isLessThan(10);
+        assertThat(countChecksAfterOtherIds(100_000))
+                .as("cold checks beside another principal")
+                .isLessThan(10);
+    }
+
+    /** Returns the cold checks of one principal's 2,000 random ids, which precede and follow those of another. */
+    private static long countChecksAfterOtherIds(int otherIdCount) {
+        var fixture =
+                new IdIndexFixture(2, 64 << 10, Map.of("id_partition_positions", "4096", "id_buffer_entries", "1024"));
+        long checkCount = countChecksOfNewIds(fixture);
+        fixture.submitSteadily(IdPattern.RANDOM, otherIdCount);
+        return checkCount + countChecksOfNewIds(fixture);
+    }
+
+    private static long countChecksOfNewIds(IdIndexFixture fixture) {
+        long previousCount = fixture.index.getStatistics().checkCount();
+        for (int number = 0; number < 1000; number++) {
+            fixture.submit(IdPattern.createKey(7, fixture.random.nextLong(), fixture.random.nextLong()));
+            fixture.harness.runFor(Scheduler.SECOND / 400);
+        }
+        fixture.awaitChecks();
+        return fixture.index.getStatistics().checkCount() - previousCount;
     }
 
     @Test
