@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * size, until {@link #MAX_ROUNDS_NANOS}. A second scan then ends the part before the first repeat that is still unresolved.
  */
 final class LogPartReader {
-    private static final int MAX_PART_BYTES = 4 << 20;
+
     private static final int MAX_INLINE_ORIGINALS = 2048;
     private static final int TASKS_PER_ROUND = 16;
     private static final int MAX_BLOCKS_PER_TASK = 32;
@@ -43,6 +43,7 @@ final class LogPartReader {
     private final PendingQuery pending;
     private final long fromPosition;
     private final long toPosition;
+    private final int maxPartBytes;
     private final long maxOriginalCount;
     private final Consumer<HistoryUnavailableException> onUnavailable;
 
@@ -68,6 +69,7 @@ final class LogPartReader {
         this.fromPosition = fromPosition;
         this.toPosition = toPosition;
         this.onUnavailable = onUnavailable;
+        maxPartBytes = ((Query.Log) pending.query).maxPartBytes();
         maxOriginalCount = Math.max(MIN_ORIGINAL_COUNT, runtime.getMemoryBytes() / HEAP_BYTES_PER_ORIGINAL);
     }
 
@@ -107,7 +109,7 @@ final class LogPartReader {
                 endPosition = unreadOriginals.size() >= maxOriginalCount ? record.position : endPosition;
             }
             LogPages.addRecord(record, Outcome.isDuplicate(record.outcome) ? record.originalPosition : 0, page);
-            endPosition = page.getByteCount() >= MAX_PART_BYTES ? record.position : endPosition;
+            endPosition = page.getByteCount() >= maxPartBytes ? record.position : endPosition;
         }
         return isFirstScan && !unreadOriginals.isEmpty()
                 ? null

@@ -11,6 +11,11 @@ final class PrincipalBudget {
         freeAmount = limit;
     }
 
+    /** Returns the largest amount that principal can acquire. */
+    long getAvailableAmount(long principal) {
+        return Math.max(0, freeAmount - usedByPrincipal.getOrDefault(principal, 0));
+    }
+
     boolean tryAcquire(long principal, long amount) {
         long usedAmount = usedByPrincipal.getOrDefault(principal, 0) + amount;
         if (usedAmount > freeAmount) {

@@ -47,7 +47,8 @@ sealed interface Query {
                         in.hasRemaining() && in.readBoolean());
             case Totals.KIND -> new Totals(position, in.hasRemaining() && in.readBoolean());
             case PositionAt.KIND -> new PositionAt(position, in.readSignedVarint());
-            case Log.KIND -> new Log(position, in.readVarint());
+            case Log.KIND ->
+                new Log(position, in.readVarint(), in.hasRemaining() ? in.readVarintAsInt() : Log.MAX_PART_BYTES);
             default -> throw new MalformedDataException("unknown query kind=" + kind);
         };
     }
@@ -111,14 +112,17 @@ sealed interface Query {
 
     /**
      * The operations from fromPosition through position whose first participant is this ledger, so that each is sent
-     * by one ledger only. The answer's position says how far it is complete, which is at least fromPosition.
+     * by one ledger only. The answer's position says how far it is complete, which is at least fromPosition. It
+     * ends with the record that reaches maxPartBytes, which a gateway of the previous release omits.
      */
-    record Log(long position, long fromPosition) implements Query {
+    record Log(long position, long fromPosition, int maxPartBytes) implements Query {
+        static final int MAX_PART_BYTES = 4 << 20;
+
         private static final int KIND = 5;
 
         @Override
         public void encode(ByteWriter out) {
-            out.writeByte(KIND).writeVarint(position).writeVarint(fromPosition);
+            out.writeByte(KIND).writeVarint(position).writeVarint(fromPosition).writeVarint(maxPartBytes);
         }
     }
 }

@@ -37,6 +37,7 @@ public final class QueryService {
     private final NodeRuntime runtime;
     private final QueryRouter router;
     private final BackgroundQueue mergeQueue;
+    private final LogPartBudget logPartBudget;
 
     private final PrincipalBudget logRecordBudget = new PrincipalBudget(MAX_PENDING_LOG_RECORDS);
     private final PrincipalBudget callBudget = new PrincipalBudget(MAX_PENDING_CALLS);
@@ -45,6 +46,7 @@ public final class QueryService {
     public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
         this.runtime = runtime;
         router = new QueryRouter(runtime, health);
+        logPartBudget = new LogPartBudget(runtime.getMemoryBytes());
         mergeQueue = runtime.createBackgroundQueue("query-merge");
     }
 
@@ -148,11 +150,14 @@ public final class QueryService {
             return;
         }
 
+        LogPartBudget.Reservation reservation = logPartBudget.reserveParts(
+                caller.principal(), runtime.getCluster().ledgers().size(), recordCount);
         Consumer<Reply> onFinished = reply -> {
+            logPartBudget.releaseParts(reservation);
             logRecordBudget.release(caller.principal(), recordCount);
             onReply.accept(reply);
         };
-        var query = new Query.Log(fromPosition + recordCount - 1, fromPosition);
+        var query = new Query.Log(fromPosition + recordCount - 1, fromPosition, reservation.maxPartBytes());
         sendToAll(
                 listLedgers(),
                 "",
