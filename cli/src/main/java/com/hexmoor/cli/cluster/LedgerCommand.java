@@ -55,9 +55,11 @@ public final class LedgerCommand {
                             + String.join(", ", hostIds));
         }
 
-        private static boolean isServed(ClusterStatus status, String ledger) {
+        static boolean isServed(ClusterStatus status, String ledger) {
             long readyCount = status.nodes().stream()
-                    .filter(node -> node.role().equals(Role.LEDGER.getName()) && !hasProblemWith(node, ledger))
+                    .filter(node -> node.role().equals(Role.LEDGER.getName())
+                            && !hasProblemWith(node, ledger)
+                            && (node.ready() || hasOnlyReplicaProblems(node)))
                     .flatMap(node -> node.replicas().stream())
                     .filter(replica -> replica.ledger().equals(ledger))
                     .count();
@@ -65,6 +67,13 @@ public final class LedgerCommand {
                     && status.nodes().stream()
                             .noneMatch(
                                     node -> node.role().equals(Role.GATEWAY.getName()) && hasProblemWith(node, ledger));
+        }
+
+        /** Any other problem, such as a full disk, affects every ledger of node. */
+        private static boolean hasOnlyReplicaProblems(ClusterStatus.NodeReport node) {
+            return node.problems().stream()
+                    .allMatch(problem ->
+                            node.replicas().stream().anyMatch(replica -> problem.startsWith(replica.ledger() + " ")));
         }
 
         private static boolean hasProblemWith(ClusterStatus.NodeReport node, String ledger) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of every node, as {@code GET /v1/status} and {@code hexmoor status --json} print it. */
 public record ClusterStatus(List<NodeReport> nodes) {
-    /** One node; if it is not up, only its identity is meaningful. */
+    /** One node; if it is not up, only its identity is meaningful. ledgers omits those that are still moving to it. */
     public record NodeReport(
             String id,
             String role,

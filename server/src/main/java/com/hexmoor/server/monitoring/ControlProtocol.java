@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** The messages of control links. A request is a varint id, a type and a body; its reply is the id and a body. */
 final class ControlProtocol {
-    /** No body; the reply is a NodeStatus. */
+    /** Optionally, a layout version. The reply is a NodeStatus, and then the node's Layout if that is newer. */
     static final int GET_STATUS = 1;
 
     /** To a gateway: the token as a string; the reply is the name of a TokenVerdict. */

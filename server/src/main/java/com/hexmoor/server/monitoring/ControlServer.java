@@ -2,6 +2,7 @@ package com.hexmoor.server.monitoring;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
@@ -30,6 +31,10 @@ public final class ControlServer implements ManagedLink.Listener {
         switch (request.readByte()) {
             case ControlProtocol.GET_STATUS -> {
                 ControlProtocol.encodeStatus(status.get(), reply);
+                Layout layout = transport.getCluster().layout();
+                if (request.hasRemaining() && request.readVarint() < layout.version()) {
+                    layout.encode(reply);
+                }
                 link.send(reply);
             }
             case ControlProtocol.CHECK_TOKEN ->

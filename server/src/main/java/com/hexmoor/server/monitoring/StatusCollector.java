@@ -1,7 +1,9 @@
 package com.hexmoor.server.monitoring;
 
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.NodeLoop;
@@ -10,13 +12,18 @@ import com.hexmoor.server.runtime.NodeStatus;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Asks every node for its status over control links. */
@@ -35,18 +42,44 @@ public final class StatusCollector {
                 files, cluster, self, 0, log, failure -> log.log(Level.ERROR, "fatal_error", "cause", failure));
         transport.getLoop().startWork(() -> _ -> Long.MAX_VALUE);
         try {
-            return collect(cluster, new ControlClient(transport));
+            var control = new ControlClient(transport);
+            Queue<Layout> newerLayouts = new ConcurrentLinkedQueue<>();
+            ClusterStatus status = collect(cluster, control, newerLayouts::add);
+            // The file lacks the changes that another directory's command made, or that finished without a command.
+            Optional<Layout> newest = newerLayouts.stream()
+                    .filter(layout -> layout.isExtensionOf(cluster.layout()))
+                    .max(Comparator.comparingLong(Layout::version));
+            if (newest.isEmpty()) {
+                return status;
+            }
+            transport.setCluster(cluster.withLayout(newest.get().withAddressesOf(cluster.layout())));
+            return collect(transport.getCluster(), control);
         } finally {
             transport.close();
         }
     }
 
     static ClusterStatus collect(ClusterConfig cluster, ControlClient control) throws InterruptedException {
+        return collect(cluster, control, _ -> {});
+    }
+
+    private static ClusterStatus collect(ClusterConfig cluster, ControlClient control, Consumer<Layout> onNewerLayout)
+            throws InterruptedException {
+        ByteWriter request = new ByteWriter()
+                .writeByte(ControlProtocol.GET_STATUS)
+                .writeVarint(cluster.layout().version());
         List<CompletableFuture<NodeStatus>> replies = new ArrayList<>();
         BlockingQueue<Boolean> successes = new LinkedBlockingQueue<>();
         List<NodeConfig> nodes = cluster.findActiveNodes();
         for (NodeConfig node : nodes) {
-            CompletableFuture<NodeStatus> reply = control.readStatus(node.index());
+            CompletableFuture<NodeStatus> reply = control.sendRequest(node.index(), request)
+                    .thenApply(body -> {
+                        NodeStatus status = ControlProtocol.decodeStatus(body);
+                        if (body.hasRemaining()) {
+                            onNewerLayout.accept(Layout.decode(body));
+                        }
+                        return status;
+                    });
             reply.whenComplete((_, failure) -> successes.add(failure == null));
             replies.add(reply);
         }
@@ -95,7 +128,10 @@ public final class StatusCollector {
                 status.ready(),
                 status.leader(),
                 status.position(),
-                node.ledgers().stream().map(cluster.ledgers()::get).toList(),
+                node.ledgers().stream()
+                        .filter(ledger -> !cluster.layout().isMoveTarget(node.index(), ledger))
+                        .map(cluster.ledgers()::get)
+                        .toList(),
                 replicas,
                 status.problems(),
                 status.warnings(),
