@@ -7,9 +7,11 @@ import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.monitoring.ClusterStatus;
+import com.hexmoor.server.replica.recovery.MoveAdmission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -118,7 +120,9 @@ public final class LedgerCommand {
                     return;
                 }
                 if (pollCount % POLLS_PER_REPORT == 0) {
-                    printProgress(ledgerCode);
+                    ClusterStatus status = StatusClient.fetchStatus(getFiles().directory());
+                    cancelIfRefused(client, status, ledgerCode);
+                    printProgress(status, ledgerCode);
                 }
                 Thread.sleep(POLL_INTERVAL_MILLIS);
                 layout = fetchLayout(client);
@@ -129,9 +133,27 @@ public final class LedgerCommand {
             getTextOutput().println(ledgerCode + " is on " + targetId + " instead of " + sourceId);
         }
 
-        private void printProgress(String ledgerCode) {
-            for (ClusterStatus.NodeReport node :
-                    StatusClient.fetchStatus(getFiles().directory()).nodes()) {
+        private void cancelIfRefused(HexmoorClient client, ClusterStatus status, String ledgerCode) throws IOException {
+            Optional<String> refusal = status.nodes().stream()
+                    .filter(node -> node.id().equals(targetId))
+                    .flatMap(node -> node.problems().stream())
+                    .filter(problem -> problem.startsWith(ledgerCode + MoveAdmission.REFUSAL))
+                    .findFirst();
+            if (refusal.isPresent()) {
+                changeLayout(
+                        client,
+                        current -> current.isMoveTarget(
+                                        current.getNode(targetId).index(),
+                                        current.ledgers().indexOf(ledgerCode))
+                                ? LayoutChanges.moveReplica(
+                                        current, ledgerCode, /* sourceId= */ targetId, /* targetId= */ sourceId)
+                                : current);
+                throw new IllegalStateException("the move to " + targetId + " was cancelled, because " + refusal.get());
+            }
+        }
+
+        private void printProgress(ClusterStatus status, String ledgerCode) {
+            for (ClusterStatus.NodeReport node : status.nodes()) {
                 node.problems().stream()
                         .filter(problem ->
                                 node.id().equals(targetId) || (node.leader() && problem.startsWith(ledgerCode + " ")))

@@ -33,7 +33,7 @@ final class FeedClient {
     }
 
     private final int ledger;
-    private final long maxInboxBytes;
+    private long maxInboxBytes;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Map<RelayConnection, ResultStream> balanceAnswers = new LinkedHashMap<>();
     private boolean restartsPublication;
@@ -51,6 +51,10 @@ final class FeedClient {
     FeedClient(int ledger, long maxInboxBytes) {
         this.ledger = ledger;
         this.maxInboxBytes = maxInboxBytes;
+    }
+
+    void setMaxInboxBytes(long newMaxInboxBytes) {
+        maxInboxBytes = newMaxInboxBytes;
     }
 
     boolean isFed() {

@@ -7,6 +7,8 @@ import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.input.ParallelInputs;
+import com.hexmoor.server.replica.recovery.RetiredReplicas;
+import com.hexmoor.server.replica.recovery.SiblingStatus;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** A ledger or standby node. It hosts replicas, and connects them to the relays, the sequencers and each other. */
 public final class LedgerNode implements Node {
     private static final long HOUSEKEEPING_INTERVAL_NANOS = 1_000_000_000;
+    /** The budget allows 5% for the openings that stale reports let through. */
+    private static final double MAX_MOVE_ACCOUNT_RATIO = 1.05;
 
     private final NodeRuntime runtime;
     private final NodeServices services;
@@ -30,6 +34,9 @@ public final class LedgerNode implements Node {
 
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final @Nullable ReplicaHost[] hostsByLedger = new ReplicaHost[LedgerLists.MAX_LEDGER_COUNT];
+    /** The hosts that wait for the others to release their heap. */
+    private final List<ReplicaHost> unopenedHosts = new ArrayList<>();
+
     private final List<NodeConfig> sequencers;
 
     /** The sequencers that have answered since the start. Until two have, the layout may lack this node's ledgers. */
@@ -38,6 +45,7 @@ public final class LedgerNode implements Node {
     private final RelayConnections relays;
 
     private final CapacityWarnings warnings;
+    private final RetiredReplicas retiredReplicas;
     private final long diskReserveBytes;
     private long freeDiskBytes = Long.MAX_VALUE;
     private long nextHousekeepingNanos;
@@ -56,6 +64,7 @@ public final class LedgerNode implements Node {
         diskReserveBytes = DiskReserve.getBytes(runtime);
         openHosts();
         relays = new RelayConnections(runtime);
+        retiredReplicas = new RetiredReplicas(runtime, services.peers(), services.fileQueue());
     }
 
     @Override
@@ -81,9 +90,12 @@ public final class LedgerNode implements Node {
                 hosts.forEach(host -> host.onLogEnd(link.getPeer(), requestNanos, endPosition));
             }
             default -> { // The sender's configuration may be older, and still place the ledger here.
-                ReplicaHost host = hostsByLedger[message.readVarintAsInt()];
+                int ledger = message.readVarintAsInt();
+                ReplicaHost host = hostsByLedger[ledger];
                 if (host != null) {
                     host.onMessage(link, type, message, nowNanos);
+                } else if (type == MessageType.POSITION) {
+                    retiredReplicas.onStatus(link.getPeer(), ledger, SiblingStatus.decode(message));
                 }
             }
         }
@@ -99,10 +111,14 @@ public final class LedgerNode implements Node {
         for (ReplicaHost host : List.copyOf(hosts)) {
             if (!runtime.getSelf().ledgers().contains(host.ledger)) {
                 hosts.remove(host);
+                unopenedHosts.remove(host);
                 hostsByLedger[host.ledger] = null;
                 host.deleteReplica();
             }
         }
+        retiredReplicas.excludeHostedLedgers();
+        services.memory().updateShares();
+        hosts.forEach(ReplicaHost::applyHeapShare);
         openHosts();
         relays.updateConfiguration();
         nextHousekeepingNanos = 0;
@@ -111,10 +127,14 @@ public final class LedgerNode implements Node {
     @Override
     public long doWork(long nowNanos) {
         long deadline = relays.doWork(nowNanos);
+        openReplicasIfHeapIsFree();
         if (nowNanos >= nextHousekeepingNanos) {
             nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
             freeDiskBytes = runtime.getDisk().getFreeBytes();
             sendDurablePositions();
+            if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
+                retiredReplicas.pollVoters();
+            }
             if (nowNanos >= nextSampleNanos) {
                 nextSampleNanos = nowNanos + CapacityWarnings.SAMPLE_INTERVAL_NANOS;
                 warnings.addSample(collectFigures());
@@ -178,7 +198,16 @@ public final class LedgerNode implements Node {
                 var host = new ReplicaHost(runtime, ledger, services);
                 hosts.add(host);
                 hostsByLedger[ledger] = host;
+                unopenedHosts.add(host);
             }
+        }
+        openReplicasIfHeapIsFree();
+    }
+
+    private void openReplicasIfHeapIsFree() {
+        if (!unopenedHosts.isEmpty() && hosts.stream().noneMatch(ReplicaHost::isShrinking)) {
+            unopenedHosts.forEach(ReplicaHost::openReplica);
+            unopenedHosts.clear();
         }
     }
 
@@ -201,7 +230,12 @@ public final class LedgerNode implements Node {
         var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
         hosts.forEach(host -> message.writeVarint(host.ledger)
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
-        hosts.stream().filter(ReplicaHost::isBackfilling).forEach(host -> message.writeVarint(host.ledger));
+        // The source of a move must not retire for any of these.
+        hosts.stream()
+                .filter(host -> !host.isReady()
+                        || freeDiskBytes < diskReserveBytes
+                        || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO)
+                .forEach(host -> message.writeVarint(host.ledger));
         sendToSequencers(message);
         boolean needsLogId = services.archive() != null && !services.archive().hasLogId();
         if (needsLogId || !isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {

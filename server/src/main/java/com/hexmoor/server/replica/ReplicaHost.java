@@ -4,12 +4,14 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.backup.RestoreLoader;
+import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.input.ParallelInputs;
 import com.hexmoor.server.replica.recovery.CopyConfirmation;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.Generation;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
+import com.hexmoor.server.replica.recovery.MoveAdmission;
 import com.hexmoor.server.replica.recovery.OutcomeConflicts;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.RebuildWatchdog;
@@ -56,10 +58,12 @@ final class ReplicaHost {
     private final SnapshotClient snapshots;
     private final CopyConfirmation confirmation;
     private final OutcomeConflicts conflicts;
+    private final MoveAdmission admission;
     private final ReopenBackoff backoff = new ReopenBackoff();
     /** Null during the backoff, while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
 
+    private @Nullable MigrationCleanup migrationCleanup;
     private DurabilityTarget durabilityTarget;
     /** Stays set when a snapshot, which is durable and further ahead, replaces the replica. */
     private boolean hasReachedTarget;
@@ -82,10 +86,10 @@ final class ReplicaHost {
         watchdog = new RebuildWatchdog(runtime, ledger);
         confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
         conflicts = new OutcomeConflicts(runtime, ledger, services.peers());
+        admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
         }
-        openReplica();
         new ReplicaMetrics(runtime, code, this).registerMetrics();
     }
 
@@ -109,6 +113,20 @@ final class ReplicaHost {
 
     long getSnapshotCount() {
         return snapshotCount;
+    }
+
+    /** Applies the replica's current share of the heap. */
+    void applyHeapShare() {
+        HeapBudget.Share share = services.memory().getShare(ledger);
+        feed.setMaxInboxBytes(share.getMaxInboxBytes());
+        if (replica != null) {
+            replica.idIndex.setMemoryBytes(share.getIdBytes());
+        }
+    }
+
+    /** Returns whether the replica still holds heap that now belongs to other replicas. */
+    boolean isShrinking() {
+        return replica != null && replica.idIndex.isShrinking();
     }
 
     /** Ends this node's copy of the ledger for good. */
@@ -158,7 +176,14 @@ final class ReplicaHost {
             current.expediteSync(durabilityTarget.getPosition());
             long deadline = current.doWork(nowNanos, diskFull);
             feed.publish(current);
-            cleanup.doWork(nowNanos, isDurable(), diskLow);
+            // An empty log makes any replica durable, but no relay feeds one that is ahead of the log.
+            cleanup.doWork(nowNanos, isServing(), diskLow);
+            if (migrationCleanup != null) {
+                migrationCleanup.doWork(current);
+            }
+            if (!admission.pollAdmission(nowNanos, current.getExecutedPosition())) {
+                return deadline;
+            }
             if (snapshots.doWork(nowNanos, current.catchUp, getHistoryBytes(), diskLow)) {
                 installSnapshot();
                 return Long.MAX_VALUE;
@@ -236,8 +261,11 @@ final class ReplicaHost {
     }
 
     private void onFetchPosition(Link link) {
-        var status =
-                new SiblingStatus(isReady(), getHistoryBytes(), getReplica().createReport(countsTowardMajority()));
+        var status = new SiblingStatus(
+                isReady(),
+                getHistoryBytes(),
+                getReplica().createReport(countsTowardMajority()),
+                getReplica().getAccountCount());
         MessageFragments.sendMessage(
                 link,
                 status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
@@ -247,6 +275,7 @@ final class ReplicaHost {
         getReplica().catchUp.onPosition(link, status.report().executedPosition());
         snapshots.onSiblingStatus(link.getPeer(), status);
         watchdog.onSiblingStatus(link.getPeer(), status);
+        admission.onSiblingStatus(status);
         if (status.isReady()) {
             cleanup.onSiblingReady(link.getPeer());
         }
@@ -284,7 +313,7 @@ final class ReplicaHost {
         return isServing() && !isBackfilling() && getReplica().maintenance.getDamagedSegmentCount() == 0;
     }
 
-    boolean isBackfilling() {
+    private boolean isBackfilling() {
         return replica != null && replica.maintenance.isBackfilling();
     }
 
@@ -325,6 +354,11 @@ final class ReplicaHost {
         }
         if (replica == null) {
             problems.add(code + " is loading its checkpoint");
+            return;
+        }
+        String refusal = admission.getProblem();
+        if (refusal != null) {
+            problems.add(refusal);
             return;
         }
         RestoreLoader restore = getReplica().restore;
@@ -401,6 +435,8 @@ final class ReplicaHost {
                                 if (!isDeleted) {
                                     replica = open.apply(result.get());
                                     confirmation.onReplicaOpened();
+                                    migrationCleanup =
+                                            MigrationCleanup.createIfNeeded(runtime, directory, services.fileQueue());
                                     runtime.log(
                                             Level.INFO,
                                             "replica_opened",
@@ -415,7 +451,8 @@ final class ReplicaHost {
                         });
     }
 
-    private void openReplica() {
+    /** The node calls this once, when the heap for the replica is free. */
+    void openReplica() {
         Generation current = directory.getCurrentGeneration();
         loadReplica(() -> LoadedCheckpoint.load(runtime, current, false), this::createReplica, this::startRebuild);
     }

@@ -75,7 +75,7 @@ final class LedgerProgress {
         }
     }
 
-    /** Notes that node, as of its last report, lacks archived files that its siblings keep. */
+    /** Notes that node, as of its last report, is not ready: it lacks archived files, a feed, disk space or heap. */
     void setBackfilling(int node) {
         isTargetBackfilling |= move != null && node == move.target();
     }

@@ -9,7 +9,6 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.replica.input.HeapBudget;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ class LayoutHeapTest {
     private final SimulatedMachine target = cluster.getMachine("ledger-eur-0");
 
     @Test
-    @ExpectedFailure(ID_PROMISE)
     void addedLedgersFitTheIdBudget() {
         addLedgers();
         checkIdBudget();
@@ -45,14 +43,20 @@ class LayoutHeapTest {
     }
 
     @Test
-    @ExpectedFailure(ACCOUNT_PROMISE)
     void moveOfALargeLedgerKeepsTheAccountBudget() {
         checkMove(0.7);
+        assertThat(target.getStatus().problems())
+                .anyMatch(problem -> problem.startsWith("USD does not fit in the heap"));
+        assertThat(cluster.getMachine("ledger-usd-0").getStatus().replicas()).hasSize(1);
+        changeLayout(layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-eur-0", "ledger-usd-0"));
+        assertThat(target.getStatus().ready()).isTrue();
     }
 
     @Test
     void moveOfASmallLedgerKeepsTheAccountBudget() {
         checkMove(0.25);
+        operator.requireFinished();
+        assertThat(target.getStatus().replicas()).hasSize(2);
     }
 
     private void addLedgers() {
@@ -78,7 +82,9 @@ class LayoutHeapTest {
     private void checkMove(double accountRatio) {
         openAccounts("USD", cluster.getMachine("ledger-usd-0"), accountRatio);
         openAccounts("EUR", target, accountRatio);
-        changeLayout(layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"));
+        operator.changeLayout(
+                layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.context.getScheduler().runFor(63 * SECOND);
         assertThat(target.getRunningProcess().sumMetric(ACCOUNT_RATIO))
                 .as(ACCOUNT_PROMISE)
                 .isLessThanOrEqualTo(1);

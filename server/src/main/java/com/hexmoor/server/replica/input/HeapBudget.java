@@ -42,19 +42,27 @@ public final class HeapBudget {
     private static final double MIN_STALLED_CREDIT_FRACTION = 0.1;
 
     private final NodeRuntime runtime;
-    private final long usableBytes;
+    private volatile long usableBytes;
     private final int idPercent;
-    private final long maxGraphBytes;
+    private volatile long maxGraphBytes;
     private final Int2ObjectHashMap<Share> shares = new Int2ObjectHashMap<>();
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
+        idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
+        updateShares();
+    }
+
+    /** Divides the heap among the ledgers that the node hosts now. */
+    public void updateShares() {
         long baseBytes =
                 BASE_BYTES + REPLICA_BASE_BYTES * runtime.getSelf().ledgers().size();
         usableBytes = Math.max(
                 MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(baseBytes, runtime.getMemoryBytes() * 3 / 4));
-        idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
+        List<Integer> hosted = runtime.getSelf().ledgers();
+        shares.keySet().removeIf(ledger -> !hosted.contains(ledger));
+        hosted.forEach(ledger -> getShare(ledger).fraction = estimateFraction(ledger));
     }
 
     /** Returns the share of a ledger that this node hosts. A rebuilt replica gets its predecessor's. */
@@ -98,7 +106,9 @@ public final class HeapBudget {
 
     /** One replica's part. Its graph and its accounts may also use what the node's other replicas leave. */
     public final class Share {
-        private final double fraction;
+        private volatile double fraction;
+        /** The accounts that a replica which is moving here will have. */
+        private volatile long reservedAccountCount;
         /** Workers that execute other replicas read it. */
         private volatile long graphBytes;
 
@@ -195,7 +205,24 @@ public final class HeapBudget {
 
         /** Returns how many more accounts fit on the node, in all of its ledgers together. */
         long getFreeAccountCount() {
-            return Math.max(0, getAccountCapacity() - sumShares(share -> share.accountCount));
+            return Math.max(0, getAccountCapacity() - sumShares(Share::getChargedAccountCount));
+        }
+
+        /** Returns how many accounts this replica can have beside those of the node's other replicas. */
+        public long getMaxAccountCount() {
+            return Math.max(
+                    0, getAccountCapacity() - sumShares(Share::getChargedAccountCount) + getChargedAccountCount());
+        }
+
+        /** Reserves the heap for a total of count accounts, and returns false if they do not fit. */
+        public boolean tryReserveAccounts(long count) {
+            boolean fits = count <= getMaxAccountCount();
+            reservedAccountCount = fits ? count : 0;
+            return fits;
+        }
+
+        private long getChargedAccountCount() {
+            return Math.max(accountCount, reservedAccountCount);
         }
 
         private long getOwnBytes(int percent) {

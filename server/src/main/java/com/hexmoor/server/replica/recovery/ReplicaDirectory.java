@@ -54,6 +54,13 @@ public final class ReplicaDirectory {
         }
     }
 
+    /** Returns whether disk has any file of a generation of the ledger. */
+    static boolean hasFiles(Disk disk, String ledgerCode) {
+        String root = FileOwner.ofLedger(ledgerCode).root();
+        return disk.listDirectories(root).stream()
+                .anyMatch(name -> !disk.list(root + "/" + name).isEmpty());
+    }
+
     /** Returns the history that this generation migrates, if any. A rebuild does not use it again, as it may be the cause. */
     public @Nullable Version1History openMigratedHistory() {
         String previous = getDirectory(ReplicaPart.HISTORY, generation - 1);

@@ -103,12 +103,16 @@ public final class SnapshotClient {
         if (message.readVarint() != requestNanos || !askedLinks.contains(link)) {
             return;
         }
-        siblingRange = siblingRange.addRange(BackfillRange.decode(message));
+        BackfillRange range = BackfillRange.decode(message);
+        siblingRange = siblingRange.addRange(range);
+        // A sibling with an archive omits the archived files, which a node without one could neither read nor backfill.
+        boolean isUsable = runtime.getArchive() != null || range.equals(BackfillRange.EMPTY);
         var source = new SiblingSource(link, SnapshotManifest.decode(message));
         sources.put(link, source);
         if (download != null) {
             download.addSource(source);
-        } else if (runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
+        } else if (isUsable
+                && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
                 && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
             primaryNode = link.getPeer();
             startDownload(source.manifest, source, catchUp);

@@ -15,8 +15,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a history of format version 1, which a replica migrates by executing it into a new generation. It changes no
- * file, so the migration can resume after a crash at any step.
+ * Reads a history of format version 1, which a replica migrates by executing it into a new generation. The migration
+ * can resume after a crash at any step.
  *
  * <pre>
  * file:   32-byte header, a 32-byte index entry for each interval, the records of [location, location + segment size)
@@ -90,12 +90,37 @@ public final class Version1History {
         return out.toByteArray();
     }
 
+    /**
+     * Deletes the segments that a migration after position does not read, but not the first, whose header has the segment size.
+     * Any thread may call it.
+     */
+    public void deleteSegmentsBefore(long position) {
+        long keptLocation = findLocation(position);
+        for (long segmentLocation : listLaterSegments()) {
+            if (segmentLocation + segmentBytes <= keptLocation) {
+                disk.delete(getPath(segmentLocation));
+            }
+        }
+        disk.syncDirectory(directory);
+    }
+
+    /** Returns the ascending locations of the segments after the first. */
+    private long[] listLaterSegments() {
+        return disk.list(directory).stream()
+                .filter(SEGMENT_NAME.asMatchPredicate())
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, 0, 12))
+                .filter(segmentLocation -> segmentLocation > 0)
+                .sorted()
+                .toArray();
+    }
+
     /** Returns the first record of the last segment that is known to start at or before position. */
     private long findLocation(long position) {
         long found = 0;
-        for (long low = 1, high = disk.list(directory).size(); low <= high; ) {
-            long middle = (low + high) >>> 1;
-            long[] entry = readSlot(middle * segmentBytes, SLOT_BYTES, middle * segmentBytes);
+        long[] segments = listLaterSegments();
+        for (int low = 0, high = segments.length - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            long[] entry = readSlot(segments[middle], SLOT_BYTES, segments[middle]);
             if (entry != null && entry[1] <= position) {
                 found = entry[0];
                 low = middle + 1;

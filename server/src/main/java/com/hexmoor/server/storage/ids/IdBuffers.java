@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class IdBuffers {
     private final StorageQueue queue;
     private final IdPartitions partitions;
-    private final int capacity;
+    private int capacity;
     /** Oldest first. */
     private final List<IdBuffer> frozen = new ArrayList<>();
 
@@ -25,6 +25,11 @@ final class IdBuffers {
         this.partitions = partitions;
         this.capacity = capacity;
         active = new IdBuffer(Math.min(capacity, IdBuffer.SHARD_ENTRY_COUNT));
+    }
+
+    /** Changes the capacity of the buffers after the active one. */
+    void setCapacity(int newCapacity) {
+        capacity = newCapacity;
     }
 
     IdBuffer getActive() {
@@ -60,7 +65,7 @@ final class IdBuffers {
     }
 
     boolean isActiveFull() {
-        return active.getEntryCount() >= active.capacity;
+        return active.getEntryCount() >= Math.min(capacity, active.capacity);
     }
 
     boolean isFlushing() {

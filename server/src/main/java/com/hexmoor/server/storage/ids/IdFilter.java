@@ -22,8 +22,7 @@ final class IdFilter {
 
     private final long[][] pages;
     private final int pageBits;
-    private final int minPageBlocks;
-    private final int maxPageBlocks;
+    private final boolean isPreallocated;
     private final int rangeEntryCount;
     /** For each page, the number of keys that had left the hot set when it was built. */
     private final long[] removedCounts;
@@ -31,6 +30,8 @@ final class IdFilter {
     private final IdEntries bufferedEntries = new IdEntries();
     private long[] sparePage = {};
     private int nextPageIndex;
+    private int minPageBlocks;
+    private int maxPageBlocks;
 
     /** If isPreallocated, {@link #load} allocates all of memoryBytes, and the filter never grows. */
     IdFilter(long memoryBytes, boolean isPreallocated) {
@@ -38,9 +39,25 @@ final class IdFilter {
         pages = new long[pageCount][];
         removedCounts = new long[pageCount];
         pageBits = Integer.numberOfTrailingZeros(pageCount);
-        maxPageBlocks = Math.clamp(memoryBytes / (pageCount + 1) / BloomBlock.BYTES, 1, 1 << 27);
-        minPageBlocks = isPreallocated ? maxPageBlocks : Math.min(MIN_PAGE_BLOCKS, maxPageBlocks);
+        this.isPreallocated = isPreallocated;
         rangeEntryCount = Math.clamp(memoryBytes / 1024, 512, 16_384);
+        setMemoryBytes(memoryBytes);
+    }
+
+    /** Changes the budget. Pages above it shrink when they are rebuilt. */
+    void setMemoryBytes(long memoryBytes) {
+        maxPageBlocks = Math.clamp(memoryBytes / (pages.length + 1) / BloomBlock.BYTES, 1, 1 << 27);
+        minPageBlocks = isPreallocated ? maxPageBlocks : Math.min(MIN_PAGE_BLOCKS, maxPageBlocks);
+    }
+
+    /** Returns whether a page exceeds the budget. */
+    boolean isOversized() {
+        for (long[] page : pages) {
+            if (page.length > getPageLength(maxPageBlocks)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Fills a new filter from sources, which hold entryCount entries. */
@@ -123,7 +140,7 @@ final class IdFilter {
             int targetLength = getTargetLength(hotCount);
             // A steady size lets pages be reused.
             boolean grows = targetLength >= 2L * pages[index].length || targetLength == getPageLength(maxPageBlocks);
-            length = grows ? targetLength : pages[index].length;
+            length = grows ? targetLength : Math.min(pages[index].length, getPageLength(maxPageBlocks));
         }
 
         /** Runs on the background thread. */

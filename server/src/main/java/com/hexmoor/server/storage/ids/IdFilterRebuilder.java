@@ -27,7 +27,7 @@ final class IdFilterRebuilder {
 
     /** Starts a rebuild if one is due for hotCount keys, and returns when to call again. */
     long doWork(long nowNanos, long hotCount) {
-        if (isRunning || !filter.needsRebuild(hotCount, tiers.getRemovedCount())) {
+        if (isRunning || !(filter.isOversized() || filter.needsRebuild(hotCount, tiers.getRemovedCount()))) {
             return Long.MAX_VALUE;
         }
         if (nowNanos < nextStartNanos && !filter.isFarBehind(hotCount)) {

@@ -374,6 +374,20 @@ public final class IdIndex {
         return archivedIntervals.pollIntervals(view, records.getLocalPosition());
     }
 
+    /** Changes the budget of the filter and the buffers, which adapt in the background. */
+    public void setMemoryBytes(long memoryBytes) {
+        IdLimits newLimits = IdLimits.create(runtime.getCluster().settings(), memoryBytes);
+        filter.setMemoryBytes(newLimits.filterBytes());
+        tiers.setFilterBitCount(filter.getMaxBitCount());
+        buffers.setCapacity(newLimits.bufferEntryCount());
+        needsMaintenance = true;
+    }
+
+    /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */
+    public boolean isShrinking() {
+        return filter.isOversized();
+    }
+
     public Statistics getStatistics() {
         return new Statistics(
                 tiers.getFilteredRuns().size() + tiers.getColdRuns().size(),

@@ -23,7 +23,7 @@ final class IdTiers {
     private final IdDirectory directory;
     private final IdRunJobs jobs;
     private final long minRunEntryCount;
-    private final long filterBitCount;
+    private long filterBitCount;
     /** By partition number. Their entries have tags. */
     private final TreeMap<Long, IdRunList> openPartitions = new TreeMap<>();
     /** The unordered ids of sealed partitions, until they are evicted. */
@@ -46,6 +46,11 @@ final class IdTiers {
         this.jobs = jobs;
         this.filterBitCount = filterBitCount;
         minRunEntryCount = limits.bufferEntryCount() / 16;
+    }
+
+    /** Changes the filter's size, which applies from the next change of the runs. */
+    void setFilterBitCount(long newFilterBitCount) {
+        filterBitCount = newFilterBitCount;
     }
 
     void openRuns(IdManifest manifest) {
