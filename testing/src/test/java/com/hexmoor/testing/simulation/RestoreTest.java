@@ -131,7 +131,7 @@ class RestoreTest {
 
     @Test
     void idRunsAboveTheObjectLimitAreRestored() {
-        int maxObjectBytes = 20_000;
+        int maxObjectBytes = 8000;
         var old = new DamageCluster(Map.of(
                 "archive_url", "file:/archive",
                 "archive_interval_millis", "200",
