@@ -120,7 +120,7 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
     }
 
     @Override
-    public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {}
+    public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {}
 
     @Override
     public void onTokenTableChanged(TokenTable table) {}

@@ -210,8 +210,8 @@ public final class GatewayNode implements Node {
         }
 
         @Override
-        public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {
-            tracker.removeRevokedOperations(sequenceNumber, offsets);
+        public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
+            tracker.removeRevokedOperations(sequenceNumber, offsets, mayBeSequenced);
         }
 
         @Override

@@ -170,14 +170,16 @@ final class OutcomeTracker {
                 isDuplicate ? originalTimeMillis : chunk.timeMillis);
     }
 
-    /** Refuses the operations at offsets of an unplaced chunk, which is resent without them. */
-    void removeRevokedOperations(long sequenceNumber, BitSet offsets) {
+    /** Fails the operations at offsets of an unplaced chunk, which is resent without them. */
+    void removeRevokedOperations(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
         TrackedChunk chunk = unplacedChunks.get(sequenceNumber);
         if (chunk != null) {
-            var refusal = new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            Reply.Failure failure = mayBeSequenced
+                    ? new Reply.Failure(ErrorCode.TIMEOUT, "the token has been revoked, and the outcome is unknown")
+                    : new Reply.Failure(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
             offsets.stream()
                     .filter(index -> chunk.getSubmission(index) != null)
-                    .forEach(index -> failEntry(chunk, index, refusal));
+                    .forEach(index -> failEntry(chunk, index, failure));
             chunk.removeOperations(offsets);
         }
     }

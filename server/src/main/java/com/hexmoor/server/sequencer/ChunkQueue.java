@@ -24,7 +24,8 @@ final class ChunkQueue {
     /** An estimate of the heap of a chunk's objects, here and in the gateway's tracker. */
     private static final long CHUNK_OVERHEAD_BYTES = 1024;
 
-    private record PendingChunk(Batch.Chunk chunk, BitSet ledgers, ChunkTokens tokens, long appendNanos) {}
+    private record PendingChunk(
+            Batch.Chunk chunk, BitSet ledgers, ChunkTokens tokens, long appendNanos, long minPosition) {}
 
     private final long session;
     private final ChunkCopier copier;
@@ -33,6 +34,7 @@ final class ChunkQueue {
     private final ArrayDeque<PendingChunk> chunksToSend = new ArrayDeque<>();
     private long nextSequenceNumber = 1;
     private long lastSentSequenceNumber;
+    private long lastResentSequenceNumber;
     private long unplacedBytes;
     private long bytesInFlight;
 
@@ -41,7 +43,7 @@ final class ChunkQueue {
         this.session = session;
     }
 
-    long appendChunk(ChunkTokens tokens, byte[] records, int offset, int length, long nowNanos) {
+    long appendChunk(ChunkTokens tokens, byte[] records, int offset, int length, long nowNanos, long minPosition) {
         int operationCount = tokens.getOperationCount();
         if (operationCount <= 0 || length > SequencerClient.MAX_CHUNK_BYTES) {
             throw new IllegalArgumentException(
@@ -49,7 +51,7 @@ final class ChunkQueue {
         }
         byte[] copy = Arrays.copyOfRange(records, offset, offset + length);
         var chunk = new Batch.Chunk(session, nextSequenceNumber, operationCount, copy, 0, length);
-        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), tokens, nowNanos));
+        chunksToSend.add(new PendingChunk(chunk, findLedgers(chunk), tokens, nowNanos, minPosition));
         unplacedBytes += length;
         return nextSequenceNumber++;
     }
@@ -72,12 +74,29 @@ final class ChunkQueue {
     }
 
     long getUnplacedAgeNanos(long nowNanos) {
-        PendingChunk oldest = chunksInFlight.isEmpty() ? chunksToSend.peek() : chunksInFlight.peek();
+        PendingChunk oldest = findOldestChunk();
         return oldest == null ? 0 : nowNanos - oldest.appendNanos;
     }
 
-    /** Makes the next send start again at the oldest chunk. */
-    void requeueChunksInFlight() {
+    /** Returns whether the oldest chunk may have a placement that the sequencers have evicted. */
+    boolean mayHaveEvictedPlacement(long evictionLimitPosition) {
+        PendingChunk oldest = findOldestChunk();
+        return oldest != null
+                && oldest.chunk.sequenceNumber() <= lastResentSequenceNumber
+                && oldest.minPosition < evictionLimitPosition;
+    }
+
+    /** Makes the next send start again at the oldest chunk, because placements may have been lost. */
+    void resendChunksInFlight() {
+        lastResentSequenceNumber = lastSentSequenceNumber;
+        requeueChunksInFlight();
+    }
+
+    private @Nullable PendingChunk findOldestChunk() {
+        return chunksInFlight.isEmpty() ? chunksToSend.peek() : chunksInFlight.peek();
+    }
+
+    private void requeueChunksInFlight() {
         while (!chunksInFlight.isEmpty()) {
             chunksToSend.addFirst(chunksInFlight.removeLast());
         }
@@ -147,7 +166,8 @@ final class ChunkQueue {
         if (!records.isEmpty()) {
             var chunk = new Batch.Chunk(
                     session, sequenceNumber, tokens.getOperationCount(), records.toByteArray(), 0, records.getLength());
-            chunksToSend.addFirst(new PendingChunk(chunk, findLedgers(chunk), tokens, refused.appendNanos));
+            chunksToSend.addFirst(
+                    new PendingChunk(chunk, findLedgers(chunk), tokens, refused.appendNanos, refused.minPosition));
         }
         return offsets;
     }

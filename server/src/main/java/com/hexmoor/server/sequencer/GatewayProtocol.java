@@ -44,7 +44,10 @@ final class GatewayProtocol {
      */
     static final int TOKEN_VERSION = 30;
 
-    /** Leader to gateway: varint sequence number of a chunk, then the ids of its tokens whose revocation is committed. */
+    /**
+     * Leader to gateway: varint sequence number of a chunk, the ids of its tokens whose revocation is committed, and from
+     * protocol version 3 on the varint {@link SessionTable#getEvictionLimitPosition}.
+     */
     static final int CHUNK_REFUSED = 31;
 
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;

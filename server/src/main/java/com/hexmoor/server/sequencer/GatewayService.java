@@ -163,8 +163,9 @@ final class GatewayService {
                 var reply = new ByteWriter()
                         .writeByte(GatewayProtocol.CHUNK_REFUSED)
                         .writeVarint(submitted.chunk().sequenceNumber());
-                gateway.replies.add(new PendingReply(
-                        SubmittedChunk.encodeTokenIds(revokedIds, reply), currentProposer.getLastIndex()));
+                SubmittedChunk.encodeTokenIds(revokedIds, reply)
+                        .writeVarint(currentProposer.getEvictionLimitPosition());
+                gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex()));
             }
         }
     }

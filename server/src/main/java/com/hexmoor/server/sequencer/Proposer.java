@@ -102,6 +102,11 @@ final class Proposer {
         return state.getSummary();
     }
 
+    /** See {@link SessionTable#getEvictionLimitPosition}. */
+    long getEvictionLimitPosition() {
+        return state.getSessions().getEvictionLimitPosition();
+    }
+
     long getPendingBytes() {
         return pendingBytes;
     }

@@ -45,9 +45,10 @@ public final class SequencerClient {
 
         /**
          * Reports the offsets of operations that were removed from an unplaced chunk, because their tokens are revoked.
-         * The others close up; a chunk with none left is never placed.
+         * The others close up; a chunk with none left is never placed. If mayBeSequenced, an earlier send
+         * of the chunk may be in the log, so the status of those operations is unknown.
          */
-        void onOperationsRemoved(long sequenceNumber, BitSet offsets);
+        void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced);
 
         /** Reports a new {@link #getTokenTable()}. */
         void onTokenTableChanged(TokenTable table);
@@ -124,7 +125,8 @@ public final class SequencerClient {
 
     /** Queues a copy of the records as the next chunk, empties chunkTokens, and returns the sequence number. */
     public long appendChunk(ChunkTokens chunkTokens, byte[] records, int offset, int length) {
-        return chunks.appendChunk(chunkTokens.takeCopy(), records, offset, length, runtime.getNanoTime());
+        return chunks.appendChunk(
+                chunkTokens.takeCopy(), records, offset, length, runtime.getNanoTime(), committedPosition + 1);
     }
 
     /** Returns the highest sequence number ever sent. Higher ones have certainly not been sequenced. */
@@ -202,7 +204,10 @@ public final class SequencerClient {
             case GatewayProtocol.TOKEN_TABLE -> tokens.onLeaderTable(TokenTable.decode(message));
             case GatewayProtocol.COMMAND_DONE -> commands.onCommandDone(message);
             case GatewayProtocol.CHUNK_REFUSED ->
-                onChunkRefused(message.readVarint(), SubmittedChunk.decodeTokenIds(message));
+                onChunkRefused(
+                        message.readVarint(),
+                        SubmittedChunk.decodeTokenIds(message),
+                        message.hasRemaining() ? message.readVarint() : 0);
             default -> throw new MalformedDataException("unknown sequencer message type=" + type);
         }
     }
@@ -260,7 +265,7 @@ public final class SequencerClient {
             reads.resendRequest();
         }
         if (isNewLeader || epoch != admissionEpoch) {
-            chunks.requeueChunksInFlight();
+            chunks.resendChunksInFlight();
         }
         leaderLink = link;
         leaderTerm = term;
@@ -291,10 +296,11 @@ public final class SequencerClient {
         commands.addCommand(new AdminCommand(callerTokenId, revocationCount, entryType, payload), onDone);
     }
 
-    private void onChunkRefused(long sequenceNumber, long[] revokedIds) {
+    private void onChunkRefused(long sequenceNumber, long[] revokedIds, long evictionLimitPosition) {
+        boolean mayBeSequenced = chunks.mayHaveEvictedPlacement(evictionLimitPosition);
         BitSet offsets = chunks.removeRevokedOperations(sequenceNumber, revokedIds);
         if (!offsets.isEmpty()) {
-            listener.onOperationsRemoved(sequenceNumber, offsets);
+            listener.onOperationsRemoved(sequenceNumber, offsets, mayBeSequenced);
         }
     }
 }

@@ -34,6 +34,11 @@ final class SessionTable {
         return placements == null ? 0 : placements.getLast().sequenceNumber;
     }
 
+    /** Returns a position that every placement of an evicted session precedes. */
+    long getEvictionLimitPosition() {
+        return sessions.isEmpty() ? 0 : sessions.firstEntry().getValue().getLast().firstPosition;
+    }
+
     @Nullable
     Placement findPlacement(long session, long sequenceNumber) {
         if (sequenceNumber > getLastSequenceNumber(session)) {

@@ -229,7 +229,7 @@ public final class SequencerBenchmark {
         }
 
         @Override
-        public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {}
+        public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {}
 
         @Override
         public void onTokenTableChanged(TokenTable table) {}

@@ -22,10 +22,14 @@ import java.util.List;
 final class TestGateway implements Node, SequencerClient.Listener {
     static final long ADMIN_TOKEN_ID = 1;
 
+    record Removal(long sequenceNumber, boolean mayBeSequenced) {}
+
     final long session;
     final SequencerClient client;
     final List<byte[]> chunks = new ArrayList<>();
     final List<Placement> placements = new ArrayList<>();
+    final List<Removal> removals = new ArrayList<>();
+    boolean expectsRemoval;
 
     TestGateway(NodeRuntime runtime) {
         session = runtime.getRandom().nextLong() | 1;
@@ -68,8 +72,11 @@ final class TestGateway implements Node, SequencerClient.Listener {
     }
 
     @Override
-    public void onOperationsRemoved(long sequenceNumber, BitSet offsets) {
-        throw new AssertionError("offsets=" + offsets + " were removed from chunk " + sequenceNumber);
+    public void onOperationsRemoved(long sequenceNumber, BitSet offsets, boolean mayBeSequenced) {
+        assertThat(expectsRemoval)
+                .as("offsets=%s were removed from chunk %d", offsets, sequenceNumber)
+                .isTrue();
+        removals.add(new Removal(sequenceNumber, mayBeSequenced));
     }
 
     @Override
