@@ -30,7 +30,7 @@ final class FileFaults {
     private static final long SEED_SALT = 59L << 40;
     private static final int SECTOR_BYTES = 512;
     private static final Pattern VARIABLE_PART = Pattern.compile("^ledgers/[^/]+|[0-9a-f]{8,}|[0-9]+");
-    private static final Set<Role> TARGET_ROLES = EnumSet.of(Role.LEDGER, Role.STANDBY);
+    private static final Set<Role> TARGET_ROLES = EnumSet.of(Role.SEQUENCER, Role.LEDGER, Role.STANDBY);
 
     private final SimulationContext context;
     private final Supervisor supervisor;
