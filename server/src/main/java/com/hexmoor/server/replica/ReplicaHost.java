@@ -340,7 +340,9 @@ final class ReplicaHost {
                 code,
                 replica.maintenance.getArchiveLagNanos(),
                 ids.unarchivedFileCount(),
-                replica.maintenance.getDamagedObjectCount() + ids.damagedCount(),
+                replica.maintenance.getDamagedObjectCount()
+                        + ids.damagedCount()
+                        + replica.queries.getDamagedObjectCount(),
                 replica.idIndex.getCheckDelayNanos(runtime.getNanoTime()),
                 ids.checkCount(),
                 replica.engine.getDecidedCount());

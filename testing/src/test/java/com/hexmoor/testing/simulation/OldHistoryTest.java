@@ -92,6 +92,9 @@ class OldHistoryTest {
         assertThat(audit.sendRequests(requests)).isEqualTo(expected);
         assertThat(cluster.context.getCluster().getLogEvents())
                 .anyMatch(event -> event.name().equals("archive_object_damaged"));
+        assertThat(cluster.context.getCluster().getMachines())
+                .flatMap(machine -> machine.getStatus().warnings())
+                .anyMatch(warning -> warning.contains("missing or damaged objects"));
     }
 
     @Test
