@@ -64,9 +64,9 @@ final class ScenarioCluster implements AutoCloseable {
         directory = Files.createTempDirectory(options.parentDirectory, "hexmoor-scenario-");
         ClusterConfig created =
                 LocalCluster.create(directory, topology, removeUnset(settings)).getConfig();
-        config = isolateLedger(created)
-                .withSettings(
-                        removeUnset(created.settings().withOverrides(settings).values()));
+        var allSettings = new HashMap<>(created.settings().values());
+        allSettings.putAll(settings);
+        config = isolateLedger(created).withSettings(removeUnset(allSettings));
         ClusterToml.write(new ClusterFiles(directory).getClusterFile(), config);
         clientConfig = ClientConfig.load(new ClusterFiles(directory).getClientFile());
         proxy = roundTripMillis > 0 ? new DelayProxy() : null;
