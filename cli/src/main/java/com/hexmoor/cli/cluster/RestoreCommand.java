@@ -7,12 +7,14 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterFiles;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.ClusterValidator;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
+import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,10 +24,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,7 +57,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "ARCHIVE_URL",
-            description = "The archive_url of the old cluster, which is only read.")
+            description = "The archive_url of the old cluster, whose objects are only read.")
     String sourceUrl = "";
 
     @Option(names = "--cluster", paramLabel = "ID", description = "The old cluster's id, if the archive holds several.")
@@ -92,30 +97,31 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--accept-data-loss",
             description =
-                    "Restore an older position if missing or damaged objects hide the latest one, and use a snapshot whose id files are lost.")
+                    "Restore an older position if missing or damaged objects hide the latest one, and continue without lost id files and damaged segments.")
     boolean acceptsDataLoss;
 
     @Override
     public Integer call() throws IOException {
-        boolean describesCluster = !sourceUrl.isEmpty()
-                || sourceId != null
-                || hostsFile != null
-                || !overrides.isEmpty()
-                || defersCopy
-                || acceptsDataLoss;
+        boolean describesCluster =
+                !sourceUrl.isEmpty() || sourceId != null || hostsFile != null || !overrides.isEmpty() || defersCopy;
         if (resumesCopy ? describesCluster : sourceUrl.isEmpty()) {
             throw new ParameterException(
-                    command.commandLine(), "give either --from ARCHIVE_URL, or --resume with no option but -d");
+                    command.commandLine(),
+                    "give either --from ARCHIVE_URL, or --resume with no option but -d and --accept-data-loss");
         }
         if (!resumesCopy) {
             createCluster();
         }
         var files = new ClusterFiles(directory.getPath());
-        Archive target = openTarget(ClusterToml.read(files.getClusterFile()), files);
+        ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
+        Archive target = openTarget(cluster, files);
         RestoreSource source = RestoreSource.read(target);
         if (source == null) {
             throw new IllegalArgumentException("the archive of " + directory.getPath() + " has no record of a restore: "
                     + RestoreSource.KEY + " is missing or damaged");
+        }
+        if (!resumesCopy || !ArchivedState.isPresent(target)) {
+            RestoredState.writeInitialBackup(target, cluster);
         }
         String resumeCommand = "hexmoor restore --resume -d " + directory.getPath();
         if (defersCopy) {
@@ -131,18 +137,27 @@ public final class RestoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void copyInheritedObjects(RestoreSource source, Archive target) {
+    private void copyInheritedObjects(RestoreSource source, Archive target) {
         Archive old = Archives.openCluster(source.url(), source.clusterId());
-        source.listKeys(old)
-                .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, key -> {
-                    RestoreSource.copyObject(key, old, target);
-                    return key;
-                }))
-                .forEach(_ -> {});
+        Set<String> lostKeys = source.listKeys(old)
+                .gather(Gatherers.mapConcurrent(
+                        CONCURRENT_COPY_COUNT,
+                        key -> RestoreSource.copyObject(key, old, target) ? List.<String>of() : List.of(key)))
+                .flatMap(List::stream)
+                .collect(Collectors.toCollection(TreeSet::new));
         // A deleted or unmounted archive would seem to have nothing left to copy.
         if (!ArchivedState.isPresent(old)) {
             throw new IllegalArgumentException(
                     "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
+        }
+        lostKeys.addAll(ClusterBackup.listLostIdFiles(target, source));
+        if (!lostKeys.isEmpty()) {
+            String loss = "the objects " + lostKeys + " of " + source.url() + " are missing or damaged";
+            if (!acceptsDataLoss) {
+                throw new IllegalArgumentException(
+                        loss + "; recover them and run restore --resume, or give it --accept-data-loss");
+            }
+            printProgress(loss + ", so retries and queries that need them will fail");
         }
         source.completeCopy(target);
     }
@@ -168,13 +183,13 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private String getAbsoluteSourceUrl() {
         return ArchiveUrl.parse(sourceUrl) instanceof ArchiveUrl.Directory source
-                ? "file:" + Path.of(source.path()).toAbsolutePath()
+                ? source.formatAbsoluteUrl()
                 : sourceUrl;
     }
 
     /** Takes a time that does not depend on the length of the history. */
     private void createCluster() throws IOException {
-        UUID oldId = findSourceId();
+        UUID oldId = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         Archive source = Archives.openCluster(sourceUrl, oldId);
         if (source.getStoreState() == Archive.StoreState.PROVISIONAL) {
             printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
@@ -182,7 +197,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently);
         reportLoss(backup);
-        ClusterConfig old = ClusterToml.parse(backup.getConfiguration(), ArchivedState.KEY);
+        ClusterConfig old = ClusterToml.parseUnvalidated(backup.getConfiguration(), ArchivedState.KEY);
         List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());
         long position = backup.getPosition();
         List<NodeConfig> nodes = hostsFile == null
@@ -203,7 +218,8 @@ public final class RestoreCommand implements Callable<Integer> {
             ClusterValidator.validate(cluster);
             Archives.prepareStore(cluster, files.directory());
             Archive target = openTarget(cluster, files);
-            printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive");
+            printProgress("copying the latest state of " + ledgers.size() + " ledgers to the new cluster's archive, "
+                    + cluster.settings().getString("archive_url", ""));
             long timeMillis =
                     backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId, this::acceptLostIds);
             printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
@@ -224,6 +240,10 @@ public final class RestoreCommand implements Callable<Integer> {
                     + backup.getPosition());
         }
         backup.listDamage().forEach(this::printProgress);
+        if (!backup.listOmittedLedgers().isEmpty()) {
+            printProgress(
+                    "the ledgers " + backup.listOmittedLedgers() + " were added after the position, and are left out");
+        }
         String shortfall = backup.describeShortfall();
         if (shortfall != null) {
             printProgress(shortfall);
@@ -241,25 +261,6 @@ public final class RestoreCommand implements Callable<Integer> {
                         ? ", so retries of its ids will be refused"
                         : ", so the new cluster rebuilds it from older history"));
         return acceptsDataLoss;
-    }
-
-    private UUID findSourceId() {
-        Archive root = Archives.openRoot(sourceUrl);
-        List<UUID> ids = root.list("", "", Integer.MAX_VALUE).stream()
-                .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/"))
-                .map(name -> UUID.fromString(name.substring(0, name.length() - 1)))
-                .filter(id -> (sourceId == null || id.equals(sourceId))
-                        && ArchivedState.isPresent(Archives.openCluster(sourceUrl, id)))
-                .toList();
-        if (ids.isEmpty()) {
-            throw new IllegalArgumentException("the archive " + sourceUrl + " holds no cluster"
-                    + (sourceId == null ? "" : " with id " + sourceId));
-        }
-        if (ids.size() > 1) {
-            throw new IllegalArgumentException(
-                    "the archive " + sourceUrl + " holds the clusters " + ids + "; choose one with --cluster");
-        }
-        return ids.getFirst();
     }
 
     /** Returns the nodes that are not removed, with new indexes, and as if no unfinished move had started. */
@@ -291,9 +292,11 @@ public final class RestoreCommand implements Callable<Integer> {
         } else {
             values.put("archive_url", getAbsoluteSourceUrl());
         }
-        if (overrides.containsKey("history_segment_bytes")) {
-            throw new IllegalArgumentException(
-                    "a restore keeps history_segment_bytes, because the archived segments have that size");
+        String difference = FixedSettings.of(old.settings().withOverrides(overrides))
+                .findDifference(FixedSettings.of(old.settings()));
+        if (difference != null) {
+            throw new IllegalArgumentException("a restore cannot set " + difference
+                    + ", because the archived data was written with the old value");
         }
         if (overrides.containsKey("hash_secret")) {
             throw new IllegalArgumentException(

@@ -10,8 +10,10 @@ import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +32,10 @@ public final class ClusterInitializer {
     private ClusterInitializer() {}
 
     public static ClusterConfig initialize(ClusterFiles files, Plan plan) {
+        // It proves that client.toml is from an interrupted attempt, and not another cluster's only token.
+        Path pendingFile = files.directory().resolve(".cluster.toml.pending");
         for (Path file : List.of(files.getClusterFile(), files.getClientFile())) {
-            if (Files.exists(file)) {
+            if (Files.exists(file) && !(file.equals(files.getClientFile()) && Files.exists(pendingFile))) {
                 throw new IllegalArgumentException(file + " already exists; choose another directory with -d");
             }
         }
@@ -44,11 +48,16 @@ public final class ClusterInitializer {
         Path authorityFile = files.getAuthorityCertificateFile();
         boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);
         String caFile = (isLocal ? authorityFile.toAbsolutePath() : authorityFile.getFileName()).toString();
+        ClusterToml.write(pendingFile, cluster);
         ClusterFiles.writeSecret(
                 files.getClientFile(),
                 formatEndpoints(cluster) + "token = " + ClusterToml.quote(token) + "\nca_file = "
                         + ClusterToml.quote(caFile) + "\n");
-        ClusterToml.write(files.getClusterFile(), cluster);
+        try {
+            Files.move(pendingFile, files.getClusterFile(), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return cluster;
     }
 

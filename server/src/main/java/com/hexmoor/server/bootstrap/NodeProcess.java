@@ -272,6 +272,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     }
 
     @Override
+    public ClusterConfig readClusterFile() {
+        return transport.readClusterFile();
+    }
+
+    @Override
     public NodeConfig getSelf() {
         return membership.getSelf();
     }

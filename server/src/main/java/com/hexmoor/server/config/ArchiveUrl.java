@@ -2,6 +2,7 @@ package com.hexmoor.server.config;
 
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ArchiveUrl {
     String SYNTAX = "file:PATH or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME], without credentials";
 
-    record Directory(String path) implements ArchiveUrl {}
+    record Directory(String path) implements ArchiveUrl {
+        /** Returns the URL of this directory, with a relative path resolved against the working directory. */
+        public String formatAbsoluteUrl() {
+            return "file:" + Path.of(path).toUri().getRawPath().replaceFirst("(?<=.)/$", "");
+        }
+    }
 
     /** A location in a bucket; prefix is empty or ends in "/". */
     record Bucket(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Reads and writes cluster.toml. */
@@ -46,9 +47,18 @@ public final class ClusterToml {
 
     /** source names the origin of text in error messages. */
     public static ClusterConfig parse(String text, String source) {
+        return parse(text, source, ClusterValidator::validate);
+    }
+
+    /** Like {@link #parse(String, String)}, for a caller that validates the cluster which it derives from the result. */
+    public static ClusterConfig parseUnvalidated(String text, String source) {
+        return parse(text, source, _ -> {});
+    }
+
+    private static ClusterConfig parse(String text, String source, Consumer<ClusterConfig> validator) {
         try {
             ClusterConfig cluster = parse(new TomlMapper().readTree(text));
-            ClusterValidator.validate(cluster);
+            validator.accept(cluster);
             return cluster;
         } catch (JacksonException e) {
             JsonLocation location = e.getLocation();

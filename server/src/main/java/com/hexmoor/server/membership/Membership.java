@@ -3,6 +3,7 @@ package com.hexmoor.server.membership;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * file only once the log or a peer has confirmed it.
  */
 public final class Membership implements Node {
-    /** A {@link Greeting}, then a boolean: whether its layout is confirmed. Protocol version 2 omits it, meaning true. */
+    /**
+     * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, and whether the node has an archive.
+     * Protocol version 2 sends only the first, with a confirmed layout.
+     */
     static final int GREETING = 120;
 
     /** No body. */
@@ -50,6 +54,7 @@ public final class Membership implements Node {
         final MessageFragments fragments = new MessageFragments();
         final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
         long heldBytes;
+        boolean peerHasArchive;
 
         @Nullable
         Greeting peerGreeting;
@@ -69,6 +74,7 @@ public final class Membership implements Node {
 
     private final NodeRuntime runtime;
     private final ClusterConfig fileConfig;
+    private final FixedSettings fixedSettings;
     private final int selfIndex;
     private final LayoutStore store;
     private final Consumer<ClusterConfig> onChanged;
@@ -99,6 +105,7 @@ public final class Membership implements Node {
             Consumer<ClusterConfig> onChanged) {
         this.runtime = runtime;
         this.fileConfig = fileConfig;
+        fixedSettings = FixedSettings.of(fileConfig.settings());
         this.onChanged = onChanged;
         store = new LayoutStore(disk);
         Layout stored = store.loadLayout();
@@ -191,11 +198,12 @@ public final class Membership implements Node {
     @Override
     public NodeStatus getStatus() {
         NodeStatus status = getNode().getStatus();
+        boolean lacksArchive = !hasArchive() && links.values().stream().anyMatch(state -> state.peerHasArchive);
         refusalsByPeer
                 .values()
                 .removeIf(refusal -> runtime.getNanoTime() - refusal.latestNanos > REFUSAL_INTERVAL_NANOS);
         boolean isDisputed = isLayoutDisputed();
-        if (refusalsByPeer.isEmpty() && !isDisputed) {
+        if (refusalsByPeer.isEmpty() && !isDisputed && !lacksArchive) {
             return status;
         }
         var problems = new ArrayList<String>();
@@ -205,6 +213,9 @@ public final class Membership implements Node {
         }
         refusalsByPeer.forEach(
                 (peer, refusal) -> problems.add("it refuses links with " + getNodeId(peer) + ": " + refusal.reason));
+        if (lacksArchive) {
+            problems.add("it has no archive_url although other nodes have one, so it takes no part in the backup");
+        }
         problems.addAll(status.problems());
         return new NodeStatus(
                 status.ready() && !isDisputed,
@@ -260,7 +271,13 @@ public final class Membership implements Node {
     }
 
     private void sendGreeting(Link link) {
-        link.send(greeting.encode(new ByteWriter(32).writeByte(GREETING)).writeBoolean(isConfirmed));
+        ByteWriter message =
+                greeting.encode(new ByteWriter(48).writeByte(GREETING)).writeBoolean(isConfirmed);
+        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()));
+    }
+
+    private boolean hasArchive() {
+        return !fileConfig.settings().getString("archive_url", "").isEmpty();
     }
 
     private void routeMessage(Link link, LinkState state, ByteReader message) {
@@ -312,6 +329,13 @@ public final class Membership implements Node {
         Greeting peer = Greeting.decode(message);
         boolean isPeerConfirmed = !message.hasRemaining() || message.readBoolean();
         String conflict = greeting.findConflict(peer);
+        if (conflict == null && message.hasRemaining()) {
+            String difference = FixedSettings.decode(message).findDifference(fixedSettings);
+            conflict = difference == null
+                    ? null
+                    : "it has " + difference + ", but that setting must be the same on every node and cannot change";
+            state.peerHasArchive = message.readBoolean();
+        }
         if (conflict != null) {
             refuseLink(link, conflict);
             return;

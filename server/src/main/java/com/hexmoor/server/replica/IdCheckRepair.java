@@ -44,6 +44,7 @@ final class IdCheckRepair {
     private long requestedPosition;
 
     private int runningScanCount;
+    private Map<Long, Optional<Original>> restoredResults = Map.of();
 
     IdCheckRepair(
             NodeRuntime runtime,
@@ -61,12 +62,20 @@ final class IdCheckRepair {
         queue = runtime.createBackgroundQueue("id-results");
     }
 
+    /** Takes the results that a restore's image has for the records being loaded, by position. */
+    void setRestoredResults(Map<Long, Optional<Original>> results) {
+        restoredResults = results;
+    }
+
     long doWork(long nowNanos) {
         if (!idIndex.hasSlowChecks()) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextRoundNanos) {
             nextRoundNanos = nowNanos + INTERVAL_NANOS;
+            if (!restoredResults.isEmpty()) {
+                idIndex.completeChecks(restoredResults, listener);
+            }
             long[] positions = idIndex.listSlowChecks(requestedPosition, MAX_REQUEST_POSITIONS);
             requestedPosition = positions.length < MAX_REQUEST_POSITIONS ? 0 : positions[positions.length - 1];
             requestResults(positions);

@@ -164,7 +164,15 @@ final class Replica implements ReplicaView {
         long restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
         restore = archive == null || restoredPosition == 0
                 ? null
-                : new RestoreLoader(runtime, archive, ledger, restoredPosition, engine, inbox, catchUp);
+                : new RestoreLoader(
+                        runtime,
+                        archive,
+                        ledger,
+                        restoredPosition,
+                        engine,
+                        inbox,
+                        catchUp,
+                        idRepair::setRestoredResults);
         queries = new ReplicaQueries(runtime, this, archive, services.queryQueues());
     }
 

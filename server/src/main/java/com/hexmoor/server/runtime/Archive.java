@@ -72,6 +72,11 @@ public interface Archive {
     /** Deletes key if it exists. */
     void delete(String key);
 
+    /** Returns whether a call for key may need the archive from which this cluster was restored. */
+    default boolean isInherited(String key) {
+        return false;
+    }
+
     default StoreState getStoreState() {
         return StoreState.PERMANENT;
     }

@@ -14,6 +14,11 @@ public interface NodeRuntime {
 
     NodeConfig getSelf();
 
+    /** Returns the last valid content of this node's cluster.toml, without the command line's overrides. It blocks. */
+    default ClusterConfig readClusterFile() {
+        return getCluster();
+    }
+
     /** On a sequencer, makes a committed layout current and spreads it, unless this node has its version. */
     default void adoptLayout(Layout layout) {
         throw new UnsupportedOperationException("this runtime has a fixed layout");

@@ -7,8 +7,10 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +19,31 @@ import org.jspecify.annotations.Nullable;
  * @param logId a random number that the log has committed, which tells it from another log of the same cluster id
  * @param position every ledger and principal of the log through this position is included
  * @param configuration the text of cluster.toml
+ * @param creationBounds by ledger index, a position before the ledger's creation; 0 or absent if none is known
  */
-public record ArchivedState(long logId, long position, Layout layout, String configuration, TokenTable tokens) {
+public record ArchivedState(
+        long logId, long position, Layout layout, String configuration, TokenTable tokens, List<Long> creationBounds) {
     /** A second copy of the last state that a leader wrote. An archive of format version 2 has no {@link StateVersion}. */
     public static final String KEY = "cluster/state";
+
+    /** The state of a restored cluster until its first upload. Its logId is 0, and it does not make a log the owner. */
+    static final String INITIAL_KEY = "cluster/restored-backup";
 
     private static final int MAX_LISTING_COUNT = 20;
 
     /** Returns whether archive has a state, intact or not. Blocks, and throws ArchiveException. */
     public static boolean isPresent(Archive archive) {
         return archive.getSize(KEY) != Archive.ABSENT
-                || !StateVersion.listVersions(archive).isEmpty();
+                || !StateVersion.listVersions(archive).isEmpty()
+                || archive.getSize(INITIAL_KEY) != Archive.ABSENT;
+    }
+
+    /** Returns a position at which ledger did not exist yet. It may also be a ledger that was added after this state. */
+    public long getCreationBound(int ledger) {
+        if (ledger >= layout.ledgers().size()) {
+            return position;
+        }
+        return ledger < creationBounds.size() ? creationBounds.get(ledger) : 0;
     }
 
     /** Returns the newest intact state. Blocks, and throws ArchiveException or CorruptDataException. */
@@ -60,6 +76,12 @@ public record ArchivedState(long logId, long position, Layout layout, String con
             }
         }
         if (state == null) {
+            state = readIfIntact(archive, INITIAL_KEY);
+            if (archive.getSize(KEY) != Archive.ABSENT || ArchivedHistory.findLastTailPosition(archive) > 0) {
+                onDamage.accept("archive object " + KEY + " is missing or damaged");
+            }
+        }
+        if (state == null) {
             throw new CorruptDataException("archive object " + KEY + " is missing or damaged, and has no intact copy");
         }
         return state;
@@ -71,7 +93,7 @@ public record ArchivedState(long logId, long position, Layout layout, String con
         return in == null ? null : decode(in);
     }
 
-    private static @Nullable ArchivedState readIfIntact(Archive archive, String key) {
+    static @Nullable ArchivedState readIfIntact(Archive archive, String key) {
         ByteReader in = ChecksummedObjects.read(archive, key);
         return in == null ? null : decode(in);
     }
@@ -83,12 +105,25 @@ public record ArchivedState(long logId, long position, Layout layout, String con
 
     private static ArchivedState decode(ByteReader in) {
         return new ArchivedState(
-                in.readLong(), in.readVarint(), Layout.decode(in), in.readString(), TokenTable.decode(in));
+                in.readLong(),
+                in.readVarint(),
+                Layout.decode(in),
+                in.readString(),
+                TokenTable.decode(in),
+                Stream.generate(in::readVarint)
+                        .limit(in.hasRemaining() ? in.readCount() : 0)
+                        .toList());
     }
 
     void write(Archive archive, String key) {
+        ChecksummedObjects.write(archive, key, encode());
+    }
+
+    ByteWriter encode() {
         ByteWriter out = layout.encode(new ByteWriter().writeLong(logId).writeVarint(position))
                 .writeString(configuration);
-        ChecksummedObjects.write(archive, key, tokens.encode(out));
+        tokens.encode(out).writeVarint(creationBounds.size());
+        creationBounds.forEach(out::writeVarint);
+        return out;
     }
 }

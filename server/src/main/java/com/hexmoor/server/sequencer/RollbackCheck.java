@@ -139,7 +139,8 @@ final class RollbackCheck {
 
     /** Appends this sequencer's result to a LOG_END message. */
     ByteWriter encodeResult(ByteWriter message) {
-        return message.writeBoolean(hasPassed).writeBoolean(storeState == StoreState.MISSING);
+        return message.writeBoolean(hasPassed && runtime.getArchive() != null)
+                .writeBoolean(storeState == StoreState.MISSING);
     }
 
     void onLogEnd(ByteReader message) {

@@ -1,10 +1,9 @@
 package com.hexmoor.server.sequencer;
 
-import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
@@ -12,7 +11,6 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +30,7 @@ public final class StateArchiver {
     /** A copy for operators to read. */
     private static final String CONFIGURATION_KEY = "cluster/cluster.toml";
 
-    /** The batch time at the restored position, and the earlier cluster's tokens. */
-    private static final String RESTORED_STATE_KEY = "cluster/restored-state";
+    private static final long MAX_LAG_SECONDS = 60;
 
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
@@ -43,6 +41,7 @@ public final class StateArchiver {
     private final BackgroundQueue queue;
     private final long restoredPosition;
     private final RollbackCheck rollbackCheck;
+    private final StateLag lag = new StateLag();
 
     /** The objects are renewed this often, since they can be damaged or lost. A new position waits for a third of it. */
     private final long intervalNanos;
@@ -68,6 +67,9 @@ public final class StateArchiver {
 
     private volatile boolean isRestoreSourceLost;
 
+    /** The position of the archived state at the last read or write. */
+    private volatile long archivedPosition;
+
     StateArchiver(NodeRuntime runtime, RollbackCheck rollbackCheck) {
         this.rollbackCheck = rollbackCheck;
         this.runtime = runtime;
@@ -75,11 +77,12 @@ public final class StateArchiver {
         intervalNanos = runtime.getCluster().settings().getLong("archive_interval_millis", 15_000) * 1_000_000;
         queue = runtime.createBackgroundQueue("state-archive");
         restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
-    }
-
-    /** Makes the cluster of target start with tokens, and keeps its batch times at or after timeMillis. It blocks. */
-    public static void writeRestoredState(Archive target, TokenTable tokens, long timeMillis) {
-        ChecksummedObjects.write(target, RESTORED_STATE_KEY, tokens.encode(new ByteWriter().writeVarint(timeMillis)));
+        if (archive != null) {
+            runtime.registerMetric(
+                    "hexmoor_sequencer_archive_lag_seconds",
+                    "The age of the oldest position that the archived tokens and configuration do not cover.",
+                    () -> lag.getLagSeconds(runtime.getNanoTime()));
+        }
     }
 
     /** Returns the state with which an empty log starts, or null while it has not been read from the archive. */
@@ -96,12 +99,7 @@ public final class StateArchiver {
         }
         int ledgerCount = runtime.getCluster().ledgers().size();
         startTask(
-                store -> {
-                    ByteReader in = readObject(store, RESTORED_STATE_KEY);
-                    return SequencerState.createRestored(
-                            restoredPosition, in.readVarint(), ledgerCount, TokenTable.decode(in));
-                },
-                state -> restoredState = state);
+                store -> RestoredState.readState(store, restoredPosition, ledgerCount), state -> restoredState = state);
         return null;
     }
 
@@ -131,6 +129,7 @@ public final class StateArchiver {
         TokenTable tokens = committed.getTokens();
         long position = committed.getPosition();
         ClusterConfig cluster = runtime.getCluster();
+        lag.recordPositions(position, archivedPosition, nowNanos);
         if (archive == null
                 || nowNanos < firstUploadNanos
                 || !isLayoutAdopted(committed)
@@ -157,6 +156,7 @@ public final class StateArchiver {
 
     /** Uploads a follower's state if the leader does not, as when only its machine cannot reach the archive. */
     void uploadIfStale(SequencerState committed, long entryIndex, long nowNanos) {
+        lag.recordPositions(committed.getPosition(), archivedPosition, nowNanos);
         if (archive == null || nowNanos < nextPollNanos || !isLayoutAdopted(committed)) {
             return;
         }
@@ -169,11 +169,12 @@ public final class StateArchiver {
         startTask(
                 store -> {
                     ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::readVersions);
+                    archivedPosition = head.listOwners().equals(List.of(version.logId())) ? head.getPosition() : 0;
                     if (expected != null && head.versions.stream().allMatch(stored -> stored.isBefore(expected))) {
                         head = rollbackCheck.readHead(store, ArchiveHead::read);
                         if (head.listOwners().equals(List.of(version.logId()))
                                 && head.getPosition() <= version.position()) {
-                            writeVersion(store, head, version, createState(version, cluster, tokens));
+                            writeVersion(store, head, version, createState(store, head, version, cluster, tokens));
                         }
                     }
                     return head;
@@ -200,7 +201,7 @@ public final class StateArchiver {
         if (rollbackCheck.isAwaitingArchive() || rollbackCheck.getArchivedPosition() > version.position()) {
             return;
         }
-        ArchivedState state = createState(version, cluster, tokens);
+        ArchivedState state = createState(store, head, version, cluster, tokens);
         writeVersion(store, head, version, state);
         rollbackCheck.onLeaderUpload(version.position());
         state.write(store, ArchivedState.KEY);
@@ -211,14 +212,34 @@ public final class StateArchiver {
         }
     }
 
-    private static ArchivedState createState(StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+    private ArchivedState createState(
+            Archive store, ArchiveHead head, StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+        ArchivedState previous = head.leaderState == null && restoredPosition > 0
+                ? ArchivedState.readIfIntact(store, ArchivedState.INITIAL_KEY)
+                : head.leaderState;
+        List<Long> creationBounds = IntStream.range(0, cluster.ledgers().size())
+                .mapToObj(ledger -> previous == null ? 0 : previous.getCreationBound(ledger))
+                .toList();
         return new ArchivedState(
-                version.logId(), version.position(), cluster.layout(), ClusterToml.format(cluster), tokens);
+                version.logId(),
+                version.position(),
+                cluster.layout(),
+                formatConfiguration(cluster),
+                tokens,
+                creationBounds);
+    }
+
+    /** The running configuration has this node's overrides, and the addresses as of its start. */
+    private String formatConfiguration(ClusterConfig running) {
+        ClusterConfig stored = runtime.readClusterFile();
+        return ClusterToml.format(running.withLayout(running.layout().withAddressesOf(stored.layout()))
+                .withSettings(FixedSettings.copyValues(running.settings(), stored.settings())));
     }
 
     /** Deletes only versions that are older than the one it has written. */
-    private static void writeVersion(Archive store, ArchiveHead head, StateVersion version, ArchivedState state) {
+    private void writeVersion(Archive store, ArchiveHead head, StateVersion version, ArchivedState state) {
         state.write(store, version.getKey());
+        archivedPosition = version.position();
         head.versions.reversed().stream()
                 .filter(stored -> stored.isBefore(version))
                 .skip(KEPT_VERSION_COUNT - 1)
@@ -227,6 +248,11 @@ public final class StateArchiver {
 
     List<String> listWarnings(boolean isLeader) {
         var warnings = new ArrayList<String>();
+        long lagSeconds = lag.getLagSeconds(runtime.getNanoTime());
+        if (archive != null && lagSeconds > MAX_LAG_SECONDS) {
+            warnings.add("the archive lags: its tokens and configuration are " + lagSeconds
+                    + " s behind the log, and a restore cannot pass them");
+        }
         RestoreSource source = restoreSource;
         if (isLeader && source != null && !source.isCopied()) {
             warnings.add("the cluster needs the old archive " + source.url()
@@ -285,13 +311,5 @@ public final class StateArchiver {
         if (store.getSize(key) != content.length || !Arrays.equals(store.readAll(key), content)) {
             store.replace(key, ArchiveContent.of(content));
         }
-    }
-
-    private static ByteReader readObject(Archive store, String key) {
-        ByteReader in = ChecksummedObjects.read(store, key);
-        if (in == null) {
-            throw new CorruptDataException("archive object " + key + " is missing or damaged");
-        }
-        return in;
     }
 }

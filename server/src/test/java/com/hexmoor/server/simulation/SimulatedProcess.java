@@ -61,6 +61,11 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     }
 
     @Override
+    public ClusterConfig readClusterFile() {
+        return machine.getFileConfig();
+    }
+
+    @Override
     public ClusterConfig getCluster() {
         return getMembership().getCluster();
     }

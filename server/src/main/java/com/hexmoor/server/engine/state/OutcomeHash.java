@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.rules.IdKeys;
+import com.hexmoor.server.runtime.SettingConflictException;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.util.TreeMap;
 
@@ -12,6 +13,9 @@ import java.util.TreeMap;
  * in different orders can compare it at the end of any fully decided range.
  */
 public final class OutcomeHash {
+    /** The encoding has the empty range with this number plus rangeShift, which readers of format version 2 never close. */
+    private static final long SHIFT_RANGE_BASE = 1L << 60;
+
     private final int rangeShift;
     private final TreeMap<Long, Long> openRanges = new TreeMap<>();
     private long currentRange;
@@ -55,14 +59,24 @@ public final class OutcomeHash {
 
     public void encode(ByteWriter out) {
         storeCurrentSum();
-        out.writeLong(closedSum).writeVarint(openRanges.size());
+        out.writeLong(closedSum).writeVarint(openRanges.size() + 1);
+        out.writeVarint(SHIFT_RANGE_BASE + rangeShift).writeLong(0);
         openRanges.forEach((range, sum) -> out.writeVarint(range).writeLong(sum));
     }
 
+    /** Throws SettingConflictException if the sums are of other ranges, unless rangeShift is 0, which only skips them. */
     public void decode(ByteReader in) {
         closedSum = in.readLong();
         for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            openRanges.put(in.readVarint(), in.readLong());
+            long range = in.readVarint();
+            long sum = in.readLong();
+            if (range < SHIFT_RANGE_BASE) {
+                openRanges.put(range, sum);
+            } else if (rangeShift > 0 && range != SHIFT_RANGE_BASE + rangeShift) {
+                throw new SettingConflictException(
+                        "hash_range_bits=%d cannot change: the checkpoint was created with %d"
+                                .formatted(rangeShift, range - SHIFT_RANGE_BASE));
+            }
         }
     }
 

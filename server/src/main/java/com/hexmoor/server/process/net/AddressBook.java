@@ -52,7 +52,7 @@ final class AddressBook {
         return address;
     }
 
-    private synchronized ClusterConfig reloadIfChanged() {
+    synchronized ClusterConfig reloadIfChanged() {
         try {
             FileTime modifiedTime = Files.getLastModifiedTime(clusterFile);
             if (!modifiedTime.equals(loadedTime)) {

@@ -128,6 +128,11 @@ public final class Transport {
         cluster = changed;
     }
 
+    /** Returns the last valid content of cluster.toml. It blocks, and is thread-safe. */
+    public ClusterConfig readClusterFile() {
+        return addresses.reloadIfChanged();
+    }
+
     public NodeLoop getLoop() {
         return loop;
     }

@@ -15,6 +15,7 @@ import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.SplitObject;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ record ArchivedSnapshot(Archive archive, String directory) {
                 .filter(name -> name.matches("[0-9a-f]{16}-[0-9a-f]{16}/"))
                 .map(name -> new ArchivedSnapshot(archive, getRoot(ledgerCode) + name))
                 .toList();
+    }
+
+    /** Returns the position in the name of a snapshot from {@link #listSnapshots}. */
+    long getEndPosition() {
+        return HexFormat.fromHexDigitsToLong(directory.split("/", -1)[3], 0, 16);
     }
 
     boolean isUploadedBy(int nodeIndex) {
@@ -79,7 +85,7 @@ record ArchivedSnapshot(Archive archive, String directory) {
             snapshot.onDamage().run();
             throw damage;
         }
-        ChecksummedObjects.write(
+        ChecksummedObjects.writeAndVerify(
                 archive, directory + MANIFEST_NAME, snapshot.manifest().encode(new ByteWriter()));
     }
 

@@ -143,6 +143,7 @@ public final class BackupUploader {
                 .filter(archived -> !archived.isComplete()
                         && siblings.stream().noneMatch(node -> archived.isUploadedBy(node.index())))
                 .forEach(ArchivedSnapshot::delete);
+        long restorablePosition = ClusterBackup.estimatePosition(archive);
         ArchivedSnapshot.create(
                         archive,
                         ledgerCode,
@@ -150,15 +151,23 @@ public final class BackupUploader {
                         uploadId,
                         runtime.getSelf().index())
                 .upload(snapshot);
+        deleteOldSnapshots(restorablePosition);
+        return true;
+    }
+
+    /** A stopped ledger holds the restorable position back, and a restore needs a snapshot before that. */
+    private void deleteOldSnapshots(long restorablePosition) {
         int keptCount = 0;
+        boolean hasRestorableSnapshot = false;
         for (ArchivedSnapshot archived : ArchivedSnapshot.listSnapshots(archive, ledgerCode)) {
-            if (keptCount == KEPT_SNAPSHOT_COUNT) {
+            boolean isRestorable = archived.getEndPosition() < restorablePosition;
+            if (keptCount >= KEPT_SNAPSHOT_COUNT && (hasRestorableSnapshot || !isRestorable)) {
                 archived.delete();
             } else if (archived.isComplete()) {
                 keptCount++;
+                hasRestorableSnapshot |= isRestorable;
             }
         }
-        return true;
     }
 
     private enum Step {

@@ -2,12 +2,14 @@ package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
-import com.hexmoor.server.sequencer.StateArchiver;
+import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -26,6 +28,8 @@ public final class ClusterBackup {
         boolean acceptLoss(String key, boolean canRebuild);
     }
 
+    private static final int SCAN_POSITION_COUNT = 1 << 20;
+
     private final Mapper mapper;
     private final ArchivedState state;
     private final long position;
@@ -41,17 +45,22 @@ public final class ClusterBackup {
     public ClusterBackup(Archive source, Mapper mapper) {
         this.mapper = mapper;
         state = ArchivedState.read(source, damage::add);
-        List<LedgerBackup> known = state.layout().ledgers().stream()
-                .map(code -> new LedgerBackup(source, code))
+        List<String> codes = state.layout().ledgers();
+        List<LedgerBackup> listed = mapper.mapItems(codes, code -> new LedgerBackup(source, code));
+        List<ArchivedHistory.Extent> listedExtents = mapper.mapItems(listed, LedgerBackup::findExtent);
+        List<ArchivedHistory.Extent> extents = listedExtents.stream()
+                .takeWhile(extent -> extent.end().position() > 0)
                 .toList();
-        List<ArchivedHistory.Extent> extents = mapper.mapItems(known, LedgerBackup::findExtent);
+        List<LedgerBackup> known = listed.subList(0, extents.size());
         long completePosition =
                 extents.stream().mapToLong(extent -> extent.end().position()).reduce(state.position(), Math::min);
         long listedPosition = extents.stream()
                 .mapToLong(ArchivedHistory.Extent::listedPosition)
                 .reduce(state.position(), Math::min);
-        position = completePosition;
-        lastKnownPosition = extents.stream()
+        position = known.size() == codes.size()
+                ? completePosition
+                : findPositionBeforeCreation(source, known, listedExtents.get(known.size()), completePosition);
+        lastKnownPosition = listedExtents.stream()
                 .mapToLong(ArchivedHistory.Extent::listedPosition)
                 .reduce(state.position(), Math::max);
         for (int index = 0; index < extents.size(); index++) {
@@ -65,12 +74,77 @@ public final class ClusterBackup {
                 limitingLedgers.add(code);
             }
         }
-        int firstAbsentIndex = mapper.mapItems(known, ledger -> ledger.existsAt(completePosition))
-                .indexOf(false);
+        int firstAbsentIndex =
+                mapper.mapItems(known, ledger -> ledger.existsAt(position)).indexOf(false);
         ledgers = firstAbsentIndex < 0 ? known : known.subList(0, firstAbsentIndex);
         if (ledgers.isEmpty()) {
             throw new IllegalArgumentException("the archive has no complete position yet");
         }
+    }
+
+    /**
+     * The ledger that follows known has emptyExtent, so the restore must end before its creation. That is the first position
+     * at which no earlier ledger has a record.
+     */
+    private long findPositionBeforeCreation(
+            Archive source, List<LedgerBackup> known, ArchivedHistory.Extent emptyExtent, long maxPosition) {
+        String code = state.layout().ledgers().get(known.size());
+        String cause = "the archive has no history of ledger " + code
+                + (emptyExtent.damage() == null ? " yet" : ": " + emptyExtent.damage());
+        if (known.isEmpty() || state.layout().version() == 0) {
+            throw new IllegalArgumentException(cause);
+        }
+        long creationBound = state.getCreationBound(known.size());
+        if (creationBound == 0
+                || emptyExtent.damage() != null
+                || !ArchivedSnapshot.listSnapshots(source, code).isEmpty()) {
+            damage.add(cause + ", and its objects may have been lost");
+        }
+        for (long afterPosition = creationBound; afterPosition < maxPosition; afterPosition += SCAN_POSITION_COUNT) {
+            long startPosition = afterPosition;
+            long endPosition = Math.min(maxPosition, afterPosition + SCAN_POSITION_COUNT);
+            var positions = new BitSet();
+            mapper.mapItems(known, ledger -> ledger.readPositions(startPosition, endPosition))
+                    .forEach(positions::or);
+            if (startPosition + positions.nextClearBit(0) < endPosition) {
+                limitingLedgers.add(code);
+                return startPosition + positions.nextClearBit(0);
+            }
+        }
+        return maxPosition;
+    }
+
+    /** Returns about the position that a restore would reach, from the state and the names of the tails alone. */
+    public static long estimatePosition(Archive archive) {
+        ArchivedState state = ArchivedState.read(archive);
+        List<String> codes = state.layout().ledgers();
+        long position = state.position();
+        for (int ledger = 0; ledger < codes.size(); ledger++) {
+            long endPosition = new ArchivedHistory(archive, codes.get(ledger)).findLastTailPosition();
+            if (endPosition == 0) {
+                endPosition = Math.max(
+                        state.getCreationBound(ledger), new RestoreImage(archive, codes.get(ledger)).findEndPosition());
+            }
+            position = Math.min(position, endPosition);
+        }
+        return position;
+    }
+
+    /** Returns the codes of the ledgers that were added after the position. */
+    public List<String> listOmittedLedgers() {
+        return state.layout().ledgers().stream().skip(ledgers.size()).toList();
+    }
+
+    /** Returns the key of an inherited id file that the restored cluster's own archive lacks, for each ledger that lacks any. */
+    public static List<String> listLostIdFiles(Archive target, RestoreSource source) {
+        var keys = new ArrayList<String>();
+        for (RestoreSource.LedgerExtent ledger : source.ledgers()) {
+            ArchivedSnapshot snapshot = new RestoreImage(target, ledger.code()).getSnapshot();
+            Optional.ofNullable(snapshot.readManifest())
+                    .map(manifest -> snapshot.findLostIdFile(manifest, ledger.code()))
+                    .ifPresent(keys::add);
+        }
+        return keys;
     }
 
     /** Returns the last position through which the archive has every operation, with its outcome, ledgers and principal. */
@@ -124,7 +198,7 @@ public final class ClusterBackup {
         List<RestoreSource.LedgerExtent> inherited =
                 snapshots.stream().map(LedgerBackup.CopiedSnapshot::inherited).toList();
         new RestoreSource(sourceUrl, sourceId, position, inherited, false).write(target);
-        StateArchiver.writeRestoredState(target, state.tokens().retainLedgers(ledgers.size()), timeMillis);
+        RestoredState.writeTokens(target, state.tokens().retainLedgers(ledgers.size()), timeMillis);
         return timeMillis;
     }
 

@@ -50,6 +50,11 @@ public final class FencedArchive implements Archive {
     }
 
     @Override
+    public boolean isInherited(String key) {
+        return archive.isInherited(key);
+    }
+
+    @Override
     public StoreState getStoreState() {
         return archive.getStoreState();
     }

@@ -1,16 +1,21 @@
 package com.hexmoor.server.replica.backup;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +28,32 @@ final class LedgerBackup {
      */
     record CopiedSnapshot(RestoreSource.LedgerExtent inherited, List<LongSupplier> recordCopies) {}
 
+    private static final int SCAN_PIECE_BYTES = 1 << 20;
+
     private final Archive source;
     private final String ledgerCode;
     private final ArchivedHistory history;
+
+    /** If the cluster of source was itself restored, its image is the backup of the records through restoredPosition. */
+    private final RestoreImage sourceImage;
+
+    private final long restoredPosition;
 
     LedgerBackup(Archive source, String ledgerCode) {
         this.source = source;
         this.ledgerCode = ledgerCode;
         history = new ArchivedHistory(source, ledgerCode);
+        sourceImage = new RestoreImage(source, ledgerCode);
+        restoredPosition = sourceImage.findEndPosition();
     }
 
     ArchivedHistory.Extent findExtent() {
-        ArchivedHistory.Extent extent = history.findExtent();
-        if (extent.end().position() == 0) {
-            throw new IllegalArgumentException("the archive has no history of ledger " + ledgerCode
-                    + (extent.damage() == null ? " yet" : ": " + extent.damage()));
-        }
-        return extent;
+        return history.findExtent(restoredPosition);
     }
 
     /** A ledger's first record is its creation. */
     boolean existsAt(long position) {
-        if (history.countSegments(position) > 0) {
+        if (restoredPosition > 0 || history.countSegments(position) > 0) {
             return true;
         }
         var records = new ByteWriter();
@@ -52,6 +61,17 @@ final class LedgerBackup {
         var first = new HistoryRecord();
         first.parse(records.getArray(), 0);
         return !first.isMark();
+    }
+
+    /** Returns the positions of the records in (startPosition, endPosition]; bit 0 is the one after startPosition. */
+    BitSet readPositions(long startPosition, long endPosition) {
+        var positions = new BitSet();
+        var records = new ByteWriter();
+        for (long afterPosition = startPosition; afterPosition < endPosition; ) {
+            afterPosition = readRecords(history, afterPosition, endPosition, SCAN_PIECE_BYTES, records.clear());
+            visitRecords(records, record -> positions.set(Math.toIntExact(record.position - startPosition - 1)));
+        }
+        return positions;
     }
 
     /**
@@ -65,8 +85,13 @@ final class LedgerBackup {
         long inheritedPosition = snapshot == null ? 0 : snapshot.endPosition();
         var boundaries = new ArrayList<>(List.of(snapshot == null ? 0 : snapshot.decidedPosition(), position));
         boundaries.addAll(1, history.listSegmentEnds(boundaries.getFirst(), position));
+        // A replica that needed the receipt of an inherited segment could not upload without the old archive.
+        long segmentCount = snapshot == null
+                ? 0
+                : ArchivedHistory.findFirstSegment(snapshot.files().stream().map(SnapshotManifest.FileEntry::name))
+                        .orElseGet(() -> history.countSegments(inheritedPosition));
         return new CopiedSnapshot(
-                new RestoreSource.LedgerExtent(ledgerCode, history.countSegments(inheritedPosition), inheritedPosition),
+                new RestoreSource.LedgerExtent(ledgerCode, segmentCount, inheritedPosition),
                 boundaries.stream()
                         .gather(Gatherers.windowSliding(2))
                         .<LongSupplier>map(
@@ -77,7 +102,9 @@ final class LedgerBackup {
     /** Copies the newest intact snapshot that ends before position, and returns its manifest, or null. */
     private @Nullable SnapshotManifest copySnapshot(
             RestoreImage image, long position, ClusterBackup.LostIdHandler lostIds) {
-        for (ArchivedSnapshot snapshot : ArchivedSnapshot.listSnapshots(source, ledgerCode)) {
+        var snapshots = new ArrayList<>(ArchivedSnapshot.listSnapshots(source, ledgerCode));
+        snapshots.add(sourceImage.getSnapshot());
+        for (ArchivedSnapshot snapshot : snapshots) {
             try {
                 SnapshotManifest manifest = snapshot.readManifest();
                 if (manifest != null && manifest.endPosition() < position) {
@@ -85,8 +112,10 @@ final class LedgerBackup {
                     if (lostKey != null && !lostIds.acceptLoss(lostKey, history.hasAllSegments())) {
                         continue;
                     }
-                    image.getSnapshot().upload(snapshot.openFiles(manifest));
-                    return manifest;
+                    return ChecksummedObjects.retryIfDamaged(() -> {
+                        image.getSnapshot().upload(snapshot.openFiles(manifest));
+                        return manifest;
+                    });
                 }
             } catch (CorruptDataException | ArchiveException unusable) {
                 if (unusable instanceof ArchiveException failure
@@ -102,19 +131,37 @@ final class LedgerBackup {
     /** The last mark is the start of the new log, in place of the old log's. */
     private long copyRecords(RestoreImage image, long startPosition, long position, int pieceBytes) {
         var records = new ByteWriter();
-        var record = new HistoryRecord();
         var reader = new ArchivedHistory(history);
-        long timeMillis = 0;
+        var timeMillis = new AtomicLong();
         for (long afterPosition = startPosition; afterPosition < position; ) {
-            long endPosition =
-                    reader.readRecords(afterPosition, new LogCursor(position, 0), pieceBytes, records.clear());
-            for (int offset = 0; offset < records.getLength(); ) {
-                offset = record.parse(records.getArray(), offset);
-                timeMillis = record.isMark() ? timeMillis : record.timeMillis;
-            }
+            long endPosition = readRecords(reader, afterPosition, position, pieceBytes, records.clear());
+            visitRecords(records, record -> timeMillis.setPlain(record.timeMillis));
             image.addRecords(afterPosition, endPosition, records);
             afterPosition = endPosition;
         }
-        return timeMillis;
+        return timeMillis.getPlain();
+    }
+
+    /** Like {@link ArchivedHistory#readRecords}, but prefers the source's image. */
+    private long readRecords(
+            ArchivedHistory reader, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+        ByteReader stored = afterPosition < restoredPosition ? sourceImage.findRecords(afterPosition) : null;
+        if (stored == null) {
+            return reader.readRecords(afterPosition, new LogCursor(throughPosition, 0), maxBytes, out);
+        }
+        long endPosition =
+                Math.min(throughPosition, ArchivedHistory.copyRecords(stored, afterPosition, throughPosition, out));
+        HistoryRecord.encodeMark(new LogCursor(endPosition, 0), out);
+        return endPosition;
+    }
+
+    private static void visitRecords(ByteWriter records, Consumer<HistoryRecord> visitor) {
+        var record = new HistoryRecord();
+        for (int offset = 0; offset < records.getLength(); ) {
+            offset = record.parse(records.getArray(), offset);
+            if (!record.isMark()) {
+                visitor.accept(record);
+            }
+        }
     }
 }

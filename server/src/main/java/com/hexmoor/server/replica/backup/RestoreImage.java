@@ -5,34 +5,71 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdRecords.Original;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the replicas of one ledger start from, in the archive of a restored cluster: at most one snapshot, and the history
  * from its oldest undecided operation through the restored position. Methods block, and throw ArchiveException.
  */
 record RestoreImage(Archive archive, String ledgerCode) {
+    /** Records in the format of execution, and their id results by position. */
+    record Piece(ByteReader records, Map<Long, Optional<Original>> idResults) {}
+
+    /** Returns the restored position, or 0 if the ledger has no image. */
+    long findEndPosition() {
+        return archive.list(getDirectory("records"), "", Integer.MAX_VALUE).stream()
+                .filter(name -> name.matches("[0-9a-f]{16}"))
+                .mapToLong(HexFormat::fromHexDigitsToLong)
+                .reduce(0, Math::max);
+    }
+
     ArchivedSnapshot getSnapshot() {
         return new ArchivedSnapshot(archive, getDirectory("snapshot"));
     }
 
     /** Stores the records after afterPosition, which end with a mark at endPosition. */
     void addRecords(long afterPosition, long endPosition, ByteWriter records) {
-        ChecksummedObjects.write(
+        ChecksummedObjects.writeAndVerify(
                 archive,
                 getDirectory("records") + formatName(endPosition),
                 new ByteWriter().writeVarint(afterPosition).writeBytes(records));
     }
 
     /** Returns stored records that start at or before afterPosition and end after it. */
-    ByteReader readRecords(long afterPosition) {
+    Piece readPiece(long afterPosition) {
+        ByteReader stored = findRecords(afterPosition);
+        if (stored == null) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.MISSING, getDirectory("records") + formatName(afterPosition), null);
+        }
+        var records = new ByteWriter(stored.getRemaining());
+        var idResults = new HashMap<Long, Optional<Original>>();
+        var record = new HistoryRecord();
+        for (int offset = stored.getOffset(); offset < stored.getArray().length; ) {
+            offset = record.parse(stored.getArray(), offset);
+            if (record.isIdResult()) {
+                idResults.put(record.position, record.getIdResult());
+            } else {
+                record.encode(records);
+            }
+        }
+        return new Piece(new ByteReader(records.toByteArray()), idResults);
+    }
+
+    /** Like {@link #readPiece}, with the id results among the records. Returns null if no intact object has them. */
+    @Nullable
+    ByteReader findRecords(long afterPosition) {
         String directory = getDirectory("records");
         List<String> names = archive.list(directory, formatName(afterPosition), 1);
         ByteReader records = names.isEmpty() ? null : ChecksummedObjects.read(archive, directory + names.getFirst());
-        if (records == null || records.readVarint() > afterPosition) {
-            throw new ArchiveException(ArchiveException.Kind.MISSING, directory + formatName(afterPosition), null);
-        }
-        return records;
+        return records == null || records.readVarint() > afterPosition ? null : records;
     }
 
     private String getDirectory(String name) {

@@ -13,9 +13,12 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.StorageQueue;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdRecords.Original;
 import com.hexmoor.server.wire.ResultStream;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a replica of a restored cluster to the restored position from its {@link RestoreImage}, unless a sibling can. */
@@ -29,6 +32,9 @@ public final class RestoreLoader {
     private final CatchUp catchUp;
     private final ArchiveCalls calls;
 
+    /** Takes the results of id checks, which would otherwise need the old archive. */
+    private final Consumer<Map<Long, Optional<Original>>> onIdResults;
+
     private @Nullable SnapshotManifest manifest;
     private boolean isReading;
     private long lastDecidedPosition = -1;
@@ -41,7 +47,9 @@ public final class RestoreLoader {
             long restoredPosition,
             LedgerEngine engine,
             Inbox inbox,
-            CatchUp catchUp) {
+            CatchUp catchUp,
+            Consumer<Map<Long, Optional<Original>>> onIdResults) {
+        this.onIdResults = onIdResults;
         this.engine = engine;
         this.inbox = inbox;
         this.catchUp = catchUp;
@@ -75,12 +83,15 @@ public final class RestoreLoader {
                 readManifest();
             }
             isReading = true;
-            calls.compute(() -> image.readRecords(decidedPosition), result -> {
+            calls.compute(() -> image.readPiece(decidedPosition), result -> {
                 isReading = false;
-                result.ifPresent(this::applyOutcomes);
-                if (!isReplaying) {
-                    result.ifPresent(records -> inbox.addHistory(decidedPosition, records));
-                }
+                result.ifPresent(piece -> {
+                    onIdResults.accept(piece.idResults());
+                    applyOutcomes(piece.records());
+                    if (!isReplaying) {
+                        inbox.addHistory(decidedPosition, piece.records());
+                    }
+                });
             });
         } else if (catchUp.isActive()) {
             var source = new ArchiveSource();

@@ -21,6 +21,14 @@ public final class ChecksummedObjects {
         writeBlock(archive, key, beginBlock(new ByteWriter()).writeBytes(payload));
     }
 
+    /** Writes an object that nothing can derive again, and throws CorruptDataException unless it can be read back. */
+    public static void writeAndVerify(Archive archive, String key, ByteWriter payload) {
+        retryIfDamaged(() -> {
+            write(archive, key, payload);
+            return readPayload(archive, key);
+        });
+    }
+
     /** Empties buffer for a payload that {@link #writeBlock} stores without a copy. */
     public static ByteWriter beginBlock(ByteWriter buffer) {
         ChecksummedBlock.begin(buffer.clear());

@@ -27,6 +27,8 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     /** Nothing can derive this record again, so it is stored twice. */
     private static final List<String> COPY_KEYS = List.of(KEY, KEY + ".copy");
 
+    private static final int COPY_ATTEMPT_COUNT = 4;
+
     private static final List<String> DIRECTORY_NAMES = List.of("history", "ids", "checkpoints");
     private static final Pattern INHERITABLE_PATH =
             Pattern.compile("ledgers/([^/]+)/(" + String.join("|", DIRECTORY_NAMES) + ")/.*");
@@ -93,11 +95,26 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
                 .filter(this::isInherited);
     }
 
-    /** Copies one inherited object, unless target has it. Copies can run in parallel, and beside the restored cluster. */
-    public static void copyObject(String key, Archive source, Archive target) {
+    /**
+     * Copies one inherited object, unless target has it intact, and reads it back. Returns false if it stays damaged and
+     * nothing can derive it. Copies can run in parallel, and beside the restored cluster.
+     */
+    public static boolean copyObject(String key, Archive source, Archive target) {
         try {
             if (target.getSize(key) == Archive.ABSENT) {
                 target.create(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
+            }
+            for (int attempt = 1; !InheritedObjects.isIntact(target, key); attempt++) {
+                if (attempt == COPY_ATTEMPT_COUNT) {
+                    if (InheritedObjects.isRequired(key)) {
+                        return false;
+                    }
+                    target.delete(key);
+                    break;
+                }
+                if (InheritedObjects.isIntact(source, key)) {
+                    target.replace(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
+                }
             }
         } catch (ArchiveException failure) {
             // An old cluster that is still running deletes some of its common checkpoints.
@@ -105,6 +122,7 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
                 throw failure;
             }
         }
+        return true;
     }
 
     /** Records in target that every object of {@link #listKeys} is copied, and throws instead if it lacks a segment. */

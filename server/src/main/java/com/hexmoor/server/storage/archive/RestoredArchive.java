@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.archive;
 
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
+import com.hexmoor.server.runtime.ArchiveException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,8 +60,8 @@ public final class RestoredArchive implements Archive {
         if (source == null) {
             return own.list(directory, startAfter, limit);
         }
-        Stream<String> inherited = getSourceArchive(source).list(parent, startAfter, Integer.MAX_VALUE).stream()
-                .filter(name -> source.isInherited(parent + name));
+        Stream<String> inherited =
+                listSource(source, parent, startAfter).stream().filter(name -> source.isInherited(parent + name));
         return Stream.concat(own.list(parent, startAfter, limit).stream(), inherited)
                 .distinct()
                 .sorted()
@@ -71,6 +72,11 @@ public final class RestoredArchive implements Archive {
     @Override
     public long getMaxObjectBytes() {
         return own.getMaxObjectBytes();
+    }
+
+    @Override
+    public boolean isInherited(String key) {
+        return findCurrentSource(key) != null;
     }
 
     @Override
@@ -86,6 +92,18 @@ public final class RestoredArchive implements Archive {
     @Override
     public void delete(String key) {
         own.delete(key);
+    }
+
+    private List<String> listSource(RestoreSource source, String directory, String startAfter) {
+        try {
+            return getSourceArchive(source).list(directory, startAfter, Integer.MAX_VALUE);
+        } catch (ArchiveException failure) {
+            // Any common checkpoint may be absent, and the cluster's own ones must stay usable.
+            if (directory.contains("/checkpoints/")) {
+                return List.of();
+            }
+            throw failure;
+        }
     }
 
     private Archive selectArchive(String key) {

@@ -5,6 +5,7 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
@@ -13,8 +14,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,10 +78,31 @@ public final class ArchivedHistory {
     public static long findLastTailPosition(Archive objects) {
         return objects.list("ledgers/", "", Integer.MAX_VALUE).stream()
                 .filter(name -> name.endsWith("/"))
-                .flatMap(name ->
-                        new ArchivedHistory(objects, name.substring(0, name.length() - 1)).listTails().stream())
-                .mapToLong(Tail::lastPosition)
+                .mapToLong(name ->
+                        new ArchivedHistory(objects, name.substring(0, name.length() - 1)).findLastTailPosition())
                 .reduce(0, Math::max);
+    }
+
+    /** Returns the highest position in the name of a tail, or 0. */
+    public long findLastTailPosition() {
+        return getLastPosition(listTails());
+    }
+
+    /** Returns the lowest number among the segments in fileNames. */
+    public static OptionalLong findFirstSegment(Stream<String> fileNames) {
+        return fileNames
+                .filter(SEGMENT_NAME.asMatchPredicate())
+                .mapToLong(name -> parseNumber(name, 0))
+                .min();
+    }
+
+    /** Reads the segment at key, and throws CorruptDataException unless it is intact, final and has its key's number. */
+    public static void verifySegment(Archive objects, String key) {
+        try (DiskFile file = ArchiveCache.openSequential(objects, key)) {
+            SegmentFooter.read(file, key, parseNumber(key, key.lastIndexOf('/') + 1))
+                    .requireDecided(key);
+            Segment.verifyCopy(file, key);
+        }
     }
 
     /**
@@ -86,18 +110,22 @@ public final class ArchivedHistory {
      * is 0 if only a segment reaches it.
      */
     public LogCursor findEnd() {
-        return findExtent().end();
+        return findExtent(0).end();
     }
 
-    /** A running cluster replaces tails meanwhile, so neither a listing nor a missing tail is final until it repeats. */
-    public Extent findExtent() {
+    /**
+     * A running cluster replaces tails meanwhile, so neither a listing nor a missing tail is final until it repeats.
+     *
+     * @param knownPosition the caller has the records through this position from other objects
+     */
+    public Extent findExtent(long knownPosition) {
         var marks = new HashMap<Tail, LogCursor>();
         List<Tail> previousTails = null;
         for (int count = 0; count < MAX_LISTING_COUNT; count++) {
             // Tails are deleted after their segments are uploaded, so they are listed first.
             List<Tail> tails = listTails();
             findSegments();
-            Extent extent = readExtent(tails, marks);
+            Extent extent = readExtent(tails, marks, Math.max(knownPosition, segmentsEndPosition));
             // One listing of a directory can miss both a tail and its replacement.
             if (previousTails != null
                     && (tails.equals(previousTails)
@@ -110,10 +138,10 @@ public final class ArchivedHistory {
     }
 
     /** Finds the longest chain of intact tails. marks has the last mark of each tail that was read before. */
-    private Extent readExtent(List<Tail> tails, Map<Tail, LogCursor> marks) {
+    private Extent readExtent(List<Tail> tails, Map<Tail, LogCursor> marks, long startPosition) {
         var candidates = new ArrayList<>(tails);
         var unreadableKeys = new ArrayList<String>();
-        LogCursor end = segmentsEndPosition == 0 ? LogCursor.START : new LogCursor(segmentsEndPosition, 0);
+        LogCursor end = startPosition == 0 ? LogCursor.START : new LogCursor(startPosition, 0);
         for (List<Tail> chain = selectChain(candidates, end.position());
                 !chain.isEmpty();
                 chain = selectChain(candidates, end.position())) {
@@ -126,7 +154,7 @@ public final class ArchivedHistory {
                 end = mark;
             }
         }
-        long listedPosition = Math.max(segmentsEndPosition, getLastPosition(tails));
+        long listedPosition = Math.max(startPosition, getLastPosition(tails));
         String cause = unreadableKeys.isEmpty()
                 ? "no object in " + tailDirectory + " or " + segmentDirectory + " follows position " + end.position()
                 : "the archive objects " + unreadableKeys + " are missing or damaged";
@@ -164,8 +192,8 @@ public final class ArchivedHistory {
     }
 
     /**
-     * Appends about maxBytes of the records after afterPosition to out, in the format of {@link History#fetchAfter}, and
-     * returns the position that they reach. They end with through, or with a mark whose checksum is 0. For one thread.
+     * Appends about maxBytes of the records after afterPosition to out, in the format of {@link History#fetchAfter} with
+     * id results, and returns the position that they reach. They end with through, or with a mark whose checksum is 0. For one thread.
      *
      * @param through a cursor that is not after {@link #findEnd()}
      */
@@ -317,7 +345,7 @@ public final class ArchivedHistory {
                     index < end;
                     index++) {
                 block.loadRecord(index, record);
-                record.encode(out);
+                record.encodeWithIdResult(out);
             }
         }
         return block.getLastPosition();
@@ -349,11 +377,14 @@ public final class ArchivedHistory {
         throw createListingFailure();
     }
 
-    private static long copyRecords(ByteReader in, long afterPosition, long throughPosition, ByteWriter out) {
+    /** Appends the records and id results of in that are in the range, and returns the position at which in ends. */
+    public static long copyRecords(ByteReader in, long afterPosition, long throughPosition, ByteWriter out) {
         var record = new HistoryRecord();
         for (int offset = in.getOffset(); offset < in.getArray().length; ) {
             offset = record.parse(in.getArray(), offset);
-            if (!record.isMark() && record.position > afterPosition && record.position <= throughPosition) {
+            if ((!record.isMark() || record.isIdResult())
+                    && record.position > afterPosition
+                    && record.position <= throughPosition) {
                 record.encode(out);
             }
         }

@@ -8,6 +8,7 @@ import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The background parts of {@link History#fetchAfter} and {@link History#findOutcomes}. */
 final class HistoryFetches {
@@ -21,6 +22,16 @@ final class HistoryFetches {
      * end. Returns the position that they reach.
      */
     static long copyRecords(HistoryScanner scanner, long afterPosition, LogCursor end, int maxBytes, ByteWriter out) {
+        return copyRecords(scanner, afterPosition, end, maxBytes, out, HistoryRecord::encode);
+    }
+
+    static long copyRecords(
+            HistoryScanner scanner,
+            long afterPosition,
+            LogCursor end,
+            int maxBytes,
+            ByteWriter out,
+            BiConsumer<HistoryRecord, ByteWriter> encoder) {
         if (afterPosition >= end.position()) {
             return afterPosition;
         }
@@ -30,7 +41,7 @@ final class HistoryFetches {
             mark = hasRecord ? scanner.findMark(scanner.record.position) : end;
             mark = mark.position() < end.position() ? mark : end;
             for (; hasRecord && scanner.record.position <= mark.position(); hasRecord = scanner.next()) {
-                scanner.record.encode(out);
+                encoder.accept(scanner.record, out);
                 if (out.getLength() - maxBytes > MAX_EXCESS_BYTES) {
                     throw new HistoryUnavailableException("the marks after position=" + afterPosition + " are lost");
                 }

@@ -5,7 +5,9 @@ import com.hexmoor.protocol.codec.Bytes;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.ids.IdRecords.Original;
 import com.hexmoor.server.wire.LogCursor;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *  4 96-bit position (52 bits) and time in milliseconds (44 bits)
  * 16        payload: varint principal, operation; in a mark, the cursor's checksum
  * </pre>
+ *
+ * <p>In the archive's tails and in a restore's image, an <i>id result</i> follows each record whose id may have been in use.
+ * It is a mark with the record's position and outcome, the original's time, and the original's position as its payload.
  */
 public final class HistoryRecord {
     private static final int HEADER_BYTES = 16;
@@ -56,6 +61,18 @@ public final class HistoryRecord {
     /** Returns whether {@link #parse} has loaded a mark. Stored records are never marks. */
     public boolean isMark() {
         return isMark;
+    }
+
+    public boolean isIdResult() {
+        return isMark && outcome != Outcome.UNDECIDED;
+    }
+
+    /** Returns the original of an id result, which is empty if the id was fresh on this ledger. */
+    public Optional<Original> getIdResult() {
+        long firstPosition = Bytes.getLong(bytes, payloadOffset);
+        return firstPosition == 0
+                ? Optional.empty()
+                : Optional.of(new Original(firstPosition, timeMillis, Outcome.UNDECIDED, outcome == Outcome.REPEAT));
     }
 
     /** Returns the cursor of a mark. */
@@ -111,9 +128,18 @@ public final class HistoryRecord {
         originalTimeMillis = details.originalTimeMillis();
     }
 
-    void encode(ByteWriter out) {
-        encodeHeader(HEADER_BYTES + payloadLength, outcome, position, timeMillis, out);
+    public void encode(ByteWriter out) {
+        encodeHeader((HEADER_BYTES + payloadLength) | (isMark ? MARK_FLAG : 0), outcome, position, timeMillis, out);
         out.writeBytes(bytes, payloadOffset, payloadLength);
+    }
+
+    /** Encodes a stored record, and its id result if it has one. */
+    void encodeWithIdResult(ByteWriter out) {
+        encode(out);
+        if (outcome != Outcome.UNDECIDED && !Outcome.isFirstUse(outcome)) {
+            encodeHeader(MARK_BYTES | MARK_FLAG, outcome, position, originalTimeMillis, out);
+            out.writeLong(originalPosition);
+        }
     }
 
     public static void encodeMark(LogCursor cursor, ByteWriter out) {

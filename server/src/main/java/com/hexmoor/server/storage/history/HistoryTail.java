@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -87,12 +88,11 @@ final class HistoryTail {
         journal = new HistoryJournal(store.directory);
         String journalPath = store.directory.getPath(HistoryJournal.FILE_NAME);
         JournalState state = journal.readState(minPosition);
-        long configuredBytes = runtime.getCluster().settings().getLong("history_segment_bytes", 32 << 20);
-        segmentBytes = Long.highestOneBit(Math.clamp(configuredBytes, 4096, 1 << 30));
+        segmentBytes = FixedSettings.of(runtime.getCluster().settings()).segmentBytes();
         // A replica that is rebuilt with another size would cut other segments than those in the archive.
         if (state.endOffset > 0 && state.segmentBytes != segmentBytes) {
             throw new SettingConflictException("history_segment_bytes=%d cannot change: %s was created with %d"
-                    .formatted(configuredBytes, journalPath, state.segmentBytes));
+                    .formatted(segmentBytes, journalPath, state.segmentBytes));
         }
         minMarkIntervalBytes = Math.min(memoryBytes / 512, segmentBytes / 16);
         blocksPerWrite = Math.clamp(memoryBytes >> 17, 1, MAX_BLOCKS_PER_WRITE);

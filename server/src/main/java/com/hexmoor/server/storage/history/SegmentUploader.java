@@ -146,7 +146,10 @@ final class SegmentUploader {
     /** Detects a store that was emptied or replaced, which the scrub would take hours to notice. */
     private Finding checkLastArchived(SegmentPrefix archived) {
         long number = archived.segmentCount() - 1;
-        if (number < 0 || context.receipts.isConfirmed(getKey(number))) {
+        // The backup must not depend on the archive from which the cluster was restored.
+        if (number < 0
+                || context.archive.objects.isInherited(getKey(number))
+                || context.receipts.isConfirmed(getKey(number))) {
             return Finding.NONE;
         }
         if (number >= store.deleted.segmentCount()) {

@@ -161,7 +161,8 @@ final class TailUploader {
 
     private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
         ByteWriter records = ChecksummedObjects.beginBlock(buffer);
-        long lastPosition = HistoryFetches.copyRecords(scanner, afterPosition, through, maxObjectBytes, records);
+        long lastPosition = HistoryFetches.copyRecords(
+                scanner, afterPosition, through, maxObjectBytes, records, HistoryRecord::encodeWithIdResult);
         var tail = new ArchivedHistory.Tail(afterPosition, lastPosition);
         ChecksummedObjects.writeBlock(archive.objects, archive.getKey(tail), records);
         return tail;

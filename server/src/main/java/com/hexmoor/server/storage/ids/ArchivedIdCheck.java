@@ -27,6 +27,19 @@ public final class ArchivedIdCheck {
         manifest = new IdManifest(idManifest, new SipHash(0, 0));
     }
 
+    public static boolean isIdFile(String key) {
+        return SealedName.isValid(getFileName(key));
+    }
+
+    /** Returns whether the id file at key has the hash in its name. It blocks, and throws ArchiveException. */
+    public static boolean matchesName(Archive archive, String key) {
+        return new SealedName(getFileName(key)).matchesPieces(consumer -> archive.readPieces(key, consumer));
+    }
+
+    private static String getFileName(String key) {
+        return key.substring(key.lastIndexOf('/') + 1);
+    }
+
     /** Returns the key of a missing file or a damaged summary, or null. It blocks, and throws ArchiveException. */
     public @Nullable String findLostKey() {
         return manifest.openSummaryNames.reversed().stream()

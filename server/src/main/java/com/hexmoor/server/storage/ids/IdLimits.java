@@ -1,5 +1,6 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Settings;
 
 /**
@@ -31,6 +32,6 @@ record IdLimits(
                 summaryCacheBytes,
                 Math.clamp(memoryBytes / 128 / IdLayout.PAGE_BYTES, 4, 256),
                 Math.clamp(memoryBytes / 512, 2048, 32_768),
-                settings.getLong("id_partition_positions", 1 << 21));
+                FixedSettings.of(settings).idPartitionPositions());
     }
 }

@@ -53,7 +53,7 @@ class ArchivedHistoryTest {
     @Test
     void extentNamesADamagedTail() {
         archive.setDamagedResponses(getTailKey()::equals);
-        ArchivedHistory.Extent extent = history.findExtent();
+        ArchivedHistory.Extent extent = history.findExtent(0);
         assertThat(extent.end().position()).isEqualTo(SEGMENTS_END);
         assertThat(extent.listedPosition()).isEqualTo(LAST_POSITION);
         assertThat(extent.damage()).contains(getTailKey());

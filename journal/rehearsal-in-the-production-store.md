@@ -1,0 +1,16 @@
+# A rehearsal made the real restore ambiguous
+
+**Found by** a model's independent test of restores.
+
+**How it showed.** A rehearsal wrote its archive to the production bucket. The real restore then asked for `--cluster`, with two bare ids.
+
+**Cause.** The new archive defaults to the old store, which suits a real restore, and the rehearsal's instructions did not set another.
+
+**Fix.** `restore` skips a restored cluster that has archived no operation or token change, if its source is in the same store. Otherwise it lists each cluster's position and
+origin. It prints where it writes, and the instructions set `archive_url`.
+
+**Rejected, not built.** Requiring `archive_url` would break the released runbook's command.
+
+**Cost.** A rehearsal without `archive_url` still takes space in the production store.
+
+**Tests.** `RestoreCommandTest.unusedRehearsalInTheSameStoreIsSkipped`.

@@ -1,0 +1,41 @@
+package com.hexmoor.server.storage.archive;
+
+import com.hexmoor.server.runtime.Archive;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.CheckpointStore;
+import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.storage.ids.ArchivedIdCheck;
+
+/** Checks the objects that a restore copies. */
+final class InheritedObjects {
+    private InheritedObjects() {}
+
+    /** Returns false for the objects whose loss readers tolerate. */
+    static boolean isRequired(String key) {
+        return key.endsWith(".segment") || ArchivedIdCheck.isIdFile(key);
+    }
+
+    /** Reads the whole object. It blocks, and throws ArchiveException. */
+    static boolean isIntact(Archive archive, String key) {
+        if (ArchivedIdCheck.isIdFile(key)) {
+            return ArchivedIdCheck.matchesName(archive, key);
+        }
+        try {
+            switch (key.substring(key.lastIndexOf('.') + 1)) {
+                case "segment" -> ArchivedHistory.verifySegment(archive, key);
+                case "accounts" -> {
+                    try (DiskFile file = ArchiveCache.openSequential(archive, key)) {
+                        CheckpointStore.readFile(file, key, 1, (_, _, _, _) -> {});
+                    }
+                }
+                case "receipt", "confirmation", "marks" -> ChecksummedObjects.readIfPresent(archive, key);
+                // A reader checks each block of a segment's summary, and writes a damaged one again.
+                default -> {}
+            }
+            return true;
+        } catch (CorruptDataException damage) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.server.storage.archive.RestoredArchive;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore's image, and a restored cluster whose nodes cannot reach the old archive. */
+class RestoredBackupTest {
+    static final Map<String, String> SETTINGS = Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "200",
+            "common_checkpoint_positions", "256",
+            "id_interval_limit", "8",
+            "id_partition_positions", "128");
+
+    private final DamageCluster old = new DamageCluster(SETTINGS);
+    private final SimulatedArchive oldArchive = old.context.getCluster().getArchive();
+    private long nextId = 1_000_000;
+
+    @Test
+    void backupAdvancesWithoutTheOldArchive() {
+        commitOperations(old.context, old.started.workload, createTransfers(2200));
+        long restoredPosition = old.started.getDecidedPosition();
+        SimulationContext restored = restoreCluster();
+        startWithoutOldArchive(restored);
+
+        commitOperations(restored, new Workload(restored), createTransfers(1500));
+
+        var archive = new RestoredArchive(restored.getCluster().getArchive(), _ -> oldArchive);
+        assertThat(new CommonCheckpoints(archive, "USD").findAtOrBefore(Long.MAX_VALUE))
+                .isGreaterThan(restoredPosition);
+        oldArchive.setFailureProbability(0);
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(restoredPosition + 1500);
+    }
+
+    /** With later transfers the duplicate is in a segment, and without them in a tail. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive(int laterCount) {
+        List<LedgerOperation> transfers = createTransfers(2200);
+        commitOperations(old.context, old.started.workload, transfers);
+        commitOperations(old.context, old.started.workload, transfers.subList(0, 2));
+        commitOperations(old.context, old.started.workload, createTransfers(laterCount));
+        List<LogEntry> expected = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
+        assertThat(expected.get(expected.size() - laterCount - 1).result().duplicate())
+                .isTrue();
+        SimulationContext restored = restoreCluster();
+
+        startWithoutOldArchive(restored);
+
+        oldArchive.setFailureProbability(0);
+        assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void clusterStartsWithOneCopyOfItsTokens() {
+        SimulationContext restored = restoreCluster();
+        assertThat(restored.getCluster().getArchive().getObjects().put("cluster/restored-state", new byte[20]))
+                .isNotNull();
+
+        startWithoutOldArchive(restored);
+    }
+
+    @Test
+    void snapshotBeforeALostLedgersEndIsKept() {
+        old.commitTransfers("USD", 1500);
+        old.commitTransfers("USD", 10);
+        old.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
+        for (int round = 0; round < 4; round++) {
+            old.commitTransfers("USD", 1024);
+        }
+
+        assertThat(restoreCluster().getCluster().getArchive().getObjects().keySet())
+                .contains("ledgers/USD/restore/snapshot/manifest");
+        assertThat(oldArchive.list("ledgers/USD/snapshots/", "", 10)).hasSize(3);
+    }
+
+    private List<LedgerOperation> createTransfers(int transferCount) {
+        return createTransfers(transferCount, () -> TransferId.of(nextId++));
+    }
+
+    static List<LedgerOperation> createTransfers(int transferCount, Supplier<TransferId> ids) {
+        return Stream.<LedgerOperation>generate(() -> Transfer.of(
+                        ids.get(),
+                        "USD",
+                        AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                        AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                        1))
+                .limit(transferCount)
+                .toList();
+    }
+
+    static void commitOperations(SimulationContext context, Workload workload, List<LedgerOperation> operations) {
+        operations.stream().gather(Gatherers.windowFixed(100)).forEach(batch -> {
+            workload.submitOperations(workload.getAdmin(), batch);
+            context.getScheduler().runFor(SECOND / 2);
+        });
+        context.requireProgress(
+                "every operation finishes", 30 * SECOND, workload::isFinished, workload::describeUnfinished);
+        context.getScheduler().runFor(5 * SECOND);
+    }
+
+    private SimulationContext restoreCluster() {
+        var backup = new ClusterBackup(oldArchive);
+        ClusterConfig config = old.context.getCluster().getConfig();
+        var cluster = new SimulatedCluster(
+                1,
+                config.withSettings(config.settings()
+                        .withOverrides(Map.of("restored_position", Long.toString(backup.getPosition())))));
+        cluster.getScheduler().runFor(old.context.getScheduler().getNowNanos());
+        backup.copyImages(cluster.getArchive(), 4096, "file:/old", config.clusterId());
+        cluster.setRestoreSource(oldArchive);
+        return new SimulationContext(cluster, Scenario.RANDOM_FAULTS, new RandomChoices(new SplittableRandom(2)));
+    }
+
+    private void startWithoutOldArchive(SimulationContext restored) {
+        oldArchive.setFailureProbability(1);
+        List<SimulatedMachine> machines = restored.getCluster().getMachines();
+        machines.forEach(machine -> machine.start(NodeFactory::createNode));
+        restored.getScheduler().runFor(20 * SECOND);
+        assertThat(machines)
+                .allSatisfy(machine -> assertThat(machine.getStatus().ready())
+                        .as("%s", machine.getStatus().problems())
+                        .isTrue());
+    }
+}
