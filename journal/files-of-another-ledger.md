@@ -13,6 +13,9 @@ the same ledger. Each journal frame names its ledger. A footer must match the ca
 passed twice, and the node stopped. Ledgers that share most of their transfers can even have equal ranges. The ledger's name in the segment would change the bytes
 on which replicas of two releases must agree, so readers check the records instead.
 
+A later seed combined another ledger's segment with a power loss, which can empty the catalog. The entry was read again from the wrong footer, and the repair then refused every
+intact copy. It now accepts a copy that joins the adjacent segments, and corrects the entry.
+
 **Cost.** Eight bytes for each checkpoint file and about 12 for each sync, which earlier releases ignore. After the upgrade each replica writes one full checkpoint; until then its files
 lack the protection. Every block that is read from a segment has its operations' headers parsed, which we did not time.
 

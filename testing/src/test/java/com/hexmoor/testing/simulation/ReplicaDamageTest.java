@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files of one replica that have valid checksums, but are stale, cut short, missing or another ledger's. */
 class ReplicaDamageTest {
     private static final String JOURNAL = "ledgers/USD/history-1/journal";
+    private static final String CATALOG = "ledgers/USD/history-1/catalog";
     private static final String FIRST_SEGMENT = "ledgers/USD/history-1/0000000000000000.segment";
 
     /** The undecided record is in the journal, or in the active segment. */
@@ -85,14 +86,17 @@ class ReplicaDamageTest {
 
     /** Each segment of EUR spans more positions, so it seems to hold those that a reader of USD asks for. */
     @ParameterizedTest
-    @ValueSource(strings = {FIRST_SEGMENT, "ledgers/USD/history-1/catalog"})
-    void historyFileOfAnotherLedgerIsReplaced(String path) {
+    @CsvSource({FIRST_SEGMENT + ", false", FIRST_SEGMENT + ", true", CATALOG + ", false"})
+    void historyFileOfAnotherLedgerIsReplaced(String path, boolean losesCatalog) {
         var cluster = new DamageCluster(Map.of("history_scrub_pause_millis", "1000"));
         for (int round = 0; round < 20; round++) {
             cluster.submitTransfers("USD", 50);
             cluster.submitTransfers("EUR", 20);
         }
         cluster.runFor(5);
+        if (losesCatalog) {
+            cluster.replicas.getFirst().getDisk().loseFile(CATALOG);
+        }
         SimulatedMachine machine = misplaceFile(cluster, path);
         cluster.runFor(5);
         assertThat(cluster.findEvents(machine, "replica_rebuilding")).isEmpty();

@@ -85,16 +85,38 @@ final class SegmentRepair {
         });
     }
 
-    /** If the local file and the copy both contradict the catalog, the catalog is another history's, and is emptied. */
+    /** Corrects the catalog if it is the wrong one: it may be another history's, or have an entry from the damaged file. */
     private boolean acceptRange(long number, SegmentRange copied) {
+        if (copied.number() != number) {
+            return false;
+        }
+        if (joinsAdjacentSegments(copied)) {
+            store.catalog.addRange(copied);
+            return true;
+        }
         if (copied.equals(readExpectedRange(number))) {
             return true;
         }
-        if (copied.number() != number || !store.hasLocalFooter(copied)) {
+        if (!store.hasLocalFooter(copied)) {
             return false;
         }
         store.catalog.truncate(0);
         return true;
+    }
+
+    private boolean joinsAdjacentSegments(SegmentRange range) {
+        SegmentPrefix sealed = store.sealed;
+        long number = range.number();
+        try {
+            long afterPosition =
+                    number == 0 ? 0 : store.catalog.readRange(number - 1).lastPosition();
+            long lastPosition = number + 1 == sealed.segmentCount()
+                    ? sealed.lastPosition()
+                    : store.catalog.readRange(number + 1).afterPosition();
+            return range.afterPosition() == afterPosition && range.lastPosition() == lastPosition;
+        } catch (HistoryUnavailableException unknown) {
+            return false;
+        }
     }
 
     private SegmentRange readExpectedRange(long number) {
