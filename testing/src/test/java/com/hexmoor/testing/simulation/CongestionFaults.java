@@ -35,6 +35,9 @@ final class CongestionFaults {
     private final SimulatedNetwork network;
     private final RandomChoices random;
     private final boolean hasRandomFaults;
+    /** Later ledgers lack the funded accounts, and the clients' connections may not know them. */
+    private final int initialLedgerCount;
+
     private long nextId = 1L << 41;
     private int stepCount;
 
@@ -43,6 +46,7 @@ final class CongestionFaults {
         this.workload = workload;
         network = context.getCluster().getNetwork();
         random = new RandomChoices(new SplittableRandom(seed ^ SEED_SALT).split());
+        initialLedgerCount = context.getLedgers().getCodes().size();
         hasRandomFaults = random.drawChance(0.25);
     }
 
@@ -69,9 +73,8 @@ final class CongestionFaults {
 
     /** Calls {@link #runPublisherChanges} in a tenth of the runs in which a ledger node lacks some ledger. */
     void runPublisherChangesIfDrawn() {
-        NodeConfig publisher = pickNode(node -> !node.ledgers().isEmpty());
-        int otherLedger =
-                random.pickElement(pickNode(node -> !node.ledgers().isEmpty()).ledgers());
+        NodeConfig publisher = pickNode(node -> !listInitialLedgers(node).isEmpty());
+        int otherLedger = random.drawInt(0, initialLedgerCount - 1);
         if (random.drawChance(0.1) && !publisher.ledgers().contains(otherLedger)) {
             runPublisherChanges(publisher, otherLedger);
         }
@@ -83,7 +86,7 @@ final class CongestionFaults {
      */
     void runPublisherChanges(NodeConfig publisher, int otherLedger) {
         context.getStatistics().addCount("fault.CONGESTED_PUBLISHER_CHANGES", 1);
-        int ledger = random.pickElement(publisher.ledgers());
+        int ledger = random.pickElement(listInitialLedgers(publisher));
         String code = context.getLedgers().getCode(ledger);
         String otherCode = context.getLedgers().getCode(otherLedger);
         Predicate<NodeConfig> isRelay = node -> node.role() == Role.RELAY && node.zone() == publisher.zone();
@@ -161,6 +164,12 @@ final class CongestionFaults {
                 action.accept(source.getConfig().index(), target.getConfig().index());
             }
         }
+    }
+
+    private List<Integer> listInitialLedgers(NodeConfig node) {
+        return node.ledgers().stream()
+                .filter(ledger -> ledger < initialLedgerCount)
+                .toList();
     }
 
     private NodeConfig pickNode(Predicate<NodeConfig> isCandidate) {
