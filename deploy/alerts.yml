@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "The archive of ledger {{ $labels.ledger }} lags."
           runbook: docs/operations.md#warnings
+      - alert: HexmoorArchivedStateLagging
+        expr: max(hexmoor_sequencer_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archived tokens and configuration lag, or a sequencer cannot read them."
+          runbook: docs/operations.md#warnings
       - alert: HexmoorArchiveDamaged
         expr: increase(hexmoor_replica_archive_damaged_objects_total[1h]) > 0 or increase(hexmoor_replica_id_damaged_objects_total[1h]) > 0
         labels: {severity: critical}

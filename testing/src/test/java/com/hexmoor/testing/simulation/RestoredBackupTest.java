@@ -31,7 +31,6 @@ class RestoredBackupTest {
             "archive_url", "file:/archive",
             "archive_interval_millis", "200",
             "common_checkpoint_positions", "256",
-            "id_interval_limit", "8",
             "id_partition_positions", "128");
 
     private final DamageCluster old = new DamageCluster(SETTINGS);

@@ -1,0 +1,175 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.cli.Main;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.config.ClusterToml;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The restore command, on the archive of a simulated cluster. All of that cluster's nodes have the same address. */
+class RestoreCommandTest {
+    private static final UUID OLD_ID = new UUID(0, 1);
+    private static final Map<String, byte[]> OBJECTS = new TreeMap<>();
+    private static long position;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void runOldCluster() {
+        var cluster = new DamageCluster(RestoredBackupTest.SETTINGS);
+        var lastId = new AtomicLong(1_000_000);
+        RestoredBackupTest.commitOperations(
+                cluster.context,
+                cluster.started.workload,
+                RestoredBackupTest.createTransfers(2400, () -> TransferId.of(lastId.incrementAndGet())));
+        position = cluster.started.getDecidedPosition();
+        OBJECTS.putAll(cluster.context.getCluster().getArchive().getObjects());
+    }
+
+    @BeforeEach
+    void writeOldArchive() throws IOException {
+        for (Map.Entry<String, byte[]> object : OBJECTS.entrySet()) {
+            Files.createDirectories(getOldPath(object.getKey()).getParent());
+            Files.write(getOldPath(object.getKey()), object.getValue());
+        }
+        Files.writeString(directory.resolve("hosts"), """
+                127.0.0.1 sequencer 0
+                127.0.0.2 sequencer 1
+                127.0.0.3 sequencer 2
+                127.0.0.1 relay 0
+                127.0.0.2 relay 1
+                127.0.0.3 relay 2
+                127.0.0.1 ledger 0
+                127.0.0.2 ledger 1
+                127.0.0.3 ledger 2
+                127.0.0.1 gateway 0
+                """);
+    }
+
+    @Test
+    void newArchiveIsRestorableFromItsSnapshotBeforeTheFirstStart() throws IOException {
+        assertThat(runRestore(0, "old", "first")).contains("no longer needs");
+        Files.move(directory.resolve("old"), directory.resolve("deleted"));
+
+        assertThat(runRestore(0, "first", "second")).contains("restored at position " + position);
+
+        assertThat(getNewPath("second", "ledgers/USD/restore/snapshot/manifest"))
+                .exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledgers/USD/history/.*0\\.segment", "ledgers/USD/ids/.*\\.partition"})
+    void damagedObjectKeepsTheOldArchiveUntilItIsRecovered(String keyPattern) throws IOException {
+        String key = OBJECTS.keySet().stream()
+                .filter(name -> name.matches(keyPattern))
+                .findFirst()
+                .orElseThrow();
+        byte[] original = Files.readAllBytes(getOldPath(key));
+        byte[] damaged = original.clone();
+        damaged[40] ^= 1;
+        Files.write(getOldPath(key), damaged);
+
+        assertThat(runRestore(1, "old", "first")).contains(key).doesNotContain("no longer needs");
+
+        Files.write(getOldPath(key), original);
+        assertThat(runCommand(0, "first", List.of("--resume"))).contains("no longer needs");
+        assertThat(getNewPath("first", key)).hasBinaryContent(original);
+    }
+
+    @Test
+    void idFileThatIsLostBeforeTheCopyNeedsConsent() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        String key = OBJECTS.keySet().stream()
+                .filter(name -> name.matches("ledgers/USD/ids/.*\\.partition"))
+                .findFirst()
+                .orElseThrow();
+        Files.delete(getOldPath(key));
+
+        assertThat(runCommand(1, "first", List.of("--resume"))).contains(key);
+        assertThat(runCommand(0, "first", List.of("--resume", "--accept-data-loss")))
+                .contains(key, "no longer needs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"history_segment_bytes=8192", "id_partition_positions=4096", "hash_range_bits=10"})
+    void changeOfAFixedSettingIsRefused(String setting) throws IOException {
+        assertThat(runRestore(1, "old", "first", "--set", setting)).contains("cannot set " + setting);
+    }
+
+    @Test
+    void unusedRehearsalInTheSameStoreIsSkipped() throws IOException {
+        runRestore(0, "old", "old");
+
+        assertThat(runRestore(0, "old", "first")).contains("skipping cluster", "restored from " + OLD_ID);
+    }
+
+    @Test
+    void sourcePathMayHaveReservedCharacters() throws IOException {
+        Files.move(directory.resolve("old"), directory.resolve("a%20b #1?"));
+
+        assertThat(runRestore(0, "a%20b #1?", "first")).contains("no longer needs");
+    }
+
+    @Test
+    void restoreThatEndedBeforeItsLastFileCanBeRepeated() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        Path clusterFile = directory.resolve("first-cluster/cluster.toml");
+        Files.move(clusterFile, clusterFile.resolveSibling(".cluster.toml.pending"));
+
+        assertThat(runRestore(0, "old", "first")).contains("no longer needs");
+
+        Files.delete(clusterFile);
+        assertThat(runRestore(1, "old", "first")).contains("client.toml already exists");
+    }
+
+    private Path getOldPath(String key) {
+        return directory.resolve("old/" + OLD_ID + "/" + key);
+    }
+
+    private Path getNewPath(String storeName, String key) {
+        UUID id = ClusterToml.read(directory.resolve(storeName + "-cluster/cluster.toml"))
+                .clusterId();
+        return directory.resolve(storeName + "/" + id + "/" + key);
+    }
+
+    private String runRestore(int expectedCode, String sourceName, String targetName, String... options)
+            throws IOException {
+        Path target = Files.createDirectories(directory.resolve(targetName));
+        var arguments = new ArrayList<>(List.of(options));
+        arguments.addAll(List.of("--from", directory.resolve(sourceName).toUri().toString()));
+        arguments.addAll(List.of("--hosts", directory.resolve("hosts").toString()));
+        arguments.addAll(List.of("--set", "archive_url=" + target.toUri()));
+        return runCommand(expectedCode, targetName, arguments);
+    }
+
+    private String runCommand(int expectedCode, String targetName, List<String> options) {
+        var arguments = new ArrayList<>(List.of(
+                "restore", "-d", directory.resolve(targetName + "-cluster").toString()));
+        arguments.addAll(options);
+        var output = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments.toArray(String[]::new));
+        assertThat(exitCode).as("%s", output).isEqualTo(expectedCode);
+        return output.toString();
+    }
+}
