@@ -45,6 +45,7 @@ import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
@@ -54,6 +55,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -63,6 +67,8 @@ import org.jspecify.annotations.Nullable;
 /** The production runtime of one node: real time, sockets, files and threads. */
 final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private static final int MAX_IO_THREADS = 8;
+    private static final long ADDRESS_POLL_MILLIS = 1000;
+    private static final long CLIENT_DRAIN_TIMEOUT_SECONDS = 5;
 
     private final ClusterConfig cluster;
     private final NodeConfig self;
@@ -81,6 +87,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final RandomGenerator random = new SecureRandom();
 
     private final Membership membership;
+    private final ConnectionTable connections;
+    private final ScheduledExecutorService addressPoller =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("addresses", true));
     private volatile ClientContention contention = ClientContention.HIGH;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
 
@@ -117,6 +126,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         transport.setCluster(membership.getCluster());
         loop = transport.getLoop();
         control = new ControlClient(transport);
+        connections = new ConnectionTable(self.role() == Role.GATEWAY ? getMaxClientConnections() : 256);
     }
 
     /** Binds all ports but that of {@link #acceptClients}, and then creates the node on its thread. */
@@ -146,8 +156,15 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         loop.startWork(() -> {
             ProcessMetrics.registerAll(this, transport, this::getStatus);
             membership.setNode(nodeFactory.apply(this));
+            var _ = addressPoller.scheduleWithFixedDelay(
+                    this::pollAddresses, ADDRESS_POLL_MILLIS, ADDRESS_POLL_MILLIS, TimeUnit.MILLISECONDS);
             return membership::doWork;
         });
+    }
+
+    private void pollAddresses() {
+        Layout fileLayout = transport.readClusterFile().layout();
+        loop.post(() -> membership.updateAddresses(fileLayout));
     }
 
     /** Binds a gateway's client port; until then it is not ready. Does nothing on other nodes. */
@@ -169,12 +186,18 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     CompletableFuture<Boolean> shutDown() {
         var stopped = new CompletableFuture<Boolean>();
         loop.post(() -> getNode().shutDown(() -> loop.scheduleFlush(() -> loop.post(() -> stopped.complete(true)))));
-        return stopped;
+        return self.role() == Role.GATEWAY
+                ? stopped.thenCompose(_ -> connections
+                        .drainConnections()
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(false, CLIENT_DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                : stopped;
     }
 
     /** Closes the sockets and releases the data directory. */
     void close() throws IOException, InterruptedException {
         transport.close();
+        addressPoller.shutdownNow();
         disk.close();
     }
 
@@ -189,7 +212,6 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private void listenForClients(ClientConnector connector, OperationsRoutes operations) {
         Settings settings = cluster.settings();
         boolean isGateway = self.role() == Role.GATEWAY;
-        var connections = new ConnectionTable(isGateway ? getMaxClientConnections() : 256);
         int maxBodyBytes = isGateway ? settings.getInt("max_http_body_bytes", 32 << 20) : 1024;
 
         var budget = new BufferBudget(

@@ -3,6 +3,7 @@ package com.hexmoor.server.http;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.net.ConnectionTable;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -70,6 +71,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing a socket with unread input resets it, which can destroy the response before the client reads it. */
     private boolean closesAfterBody;
 
+    private boolean isDraining;
     private boolean isInputEnded;
     private boolean isBodyDropped;
     private boolean isConsumingInput;
@@ -124,6 +126,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent) {
             isInputEnded = true;
             consumeInput();
+        } else if (ConnectionTable.DRAIN_EVENT.equals(event)) {
+            isDraining = true;
+            if (state == State.IDLE) {
+                closesAfterBody = true;
+                consumeInput();
+            }
         }
     }
 
@@ -288,13 +296,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         state = State.WRITING;
         idleTicks = 0;
         // A client that was not told to continue may or may not send its body.
-        boolean keepAlive = HttpUtil.isKeepAlive(request) && !awaitsContinue && !(isInputEnded && input.isEmpty());
+        boolean keepAlive =
+                HttpUtil.isKeepAlive(request) && !isDraining && !awaitsContinue && !(isInputEnded && input.isEmpty());
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         channel.writeAndFlush(response).addListener(write -> {
             answered.releaseMemory();
             state = State.IDLE;
-            closesAfterBody = !keepAlive;
+            closesAfterBody = !keepAlive || isDraining;
             if (awaitsContinue || !write.isSuccess()) {
                 dropInput();
             }

@@ -73,7 +73,7 @@ public final class Membership implements Node {
     private record Refusal(String reason, long loggedNanos, long latestNanos) {}
 
     private final NodeRuntime runtime;
-    private final ClusterConfig fileConfig;
+    private ClusterConfig fileConfig;
     private final FixedSettings fixedSettings;
     private final int selfIndex;
     private final LayoutStore store;
@@ -137,6 +137,22 @@ public final class Membership implements Node {
     public Link registerOutgoingLink(Link link) {
         addLink(link).isKnownToNode = true;
         return link;
+    }
+
+    /**
+     * Adopts the addresses in fileLayout, the current content of cluster.toml. Relay routes depend on them, so a running node
+     * must agree with one that starts now.
+     */
+    public void updateAddresses(Layout fileLayout) {
+        fileConfig = fileConfig.withLayout(fileLayout);
+        ClusterConfig previous = cluster;
+        Layout updated = layout.withAddressesOf(fileLayout);
+        if (!updated.equals(previous.layout())) {
+            cluster = fileConfig.withLayout(updated);
+            runtime.log(Level.INFO, "addresses_changed");
+            onChanged.accept(cluster);
+            getNode().onClusterChanged(previous);
+        }
     }
 
     /** See {@link NodeRuntime#adoptLayout}. */

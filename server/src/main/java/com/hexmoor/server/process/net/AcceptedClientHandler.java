@@ -6,7 +6,10 @@ import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.runtime.Link;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
 
 /** A connection to a gateway's client port. The gateway authenticates it, and clients send their own pings. */
 final class AcceptedClientHandler extends LinkHandler {
@@ -30,6 +33,14 @@ final class AcceptedClientHandler extends LinkHandler {
         if (message.readByte() == FrameType.WELCOME) {
             String principal = Welcome.decode(message).principal();
             runOnEventLoop(() -> setPrincipal(principal));
+        }
+    }
+
+    /** Leaves the closing to the client: with unread input it would reset the connection, and discard the last replies. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (ConnectionTable.DRAIN_EVENT.equals(event)) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
         }
     }
 

@@ -15,12 +15,23 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves each connection attempt anew, so that a node can move by a change to DNS or to cluster.toml. */
+/**
+ * Resolves each connection attempt anew, so that a node can move by a change to DNS or to cluster.toml. If the lookup
+ * fails or is slow, the attempt uses the peer's last address.
+ */
 final class AddressBook {
+    /** Far below the timeout of any connection attempt. */
+    private static final long LOOKUP_TIMEOUT_MILLIS = 100;
+
+    private final BiFunction<String, Integer, InetSocketAddress> resolveHost;
+    private final Map<Integer, InetSocketAddress> lastAddresses = new ConcurrentHashMap<>();
     private final Path clusterFile;
     private final EventLog log;
     private final ExecutorService resolvers = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
@@ -29,6 +40,15 @@ final class AddressBook {
     private @Nullable FileTime loadedTime;
 
     AddressBook(Path clusterFile, ClusterConfig cluster, EventLog log) {
+        this(clusterFile, cluster, log, InetSocketAddress::new);
+    }
+
+    AddressBook(
+            Path clusterFile,
+            ClusterConfig cluster,
+            EventLog log,
+            BiFunction<String, Integer, InetSocketAddress> resolveHost) {
+        this.resolveHost = resolveHost;
         this.clusterFile = clusterFile;
         this.cluster = cluster;
         this.log = log;
@@ -36,19 +56,25 @@ final class AddressBook {
 
     /** Node thread only. Attempts share an unfinished lookup, so a slow name server costs one thread for each peer. */
     CompletableFuture<InetSocketAddress> resolve(NodeConfig peer) {
-        return lookups.compute(
+        CompletableFuture<InetSocketAddress> current = lookups.compute(
                 peer.index(),
                 (_, lookup) -> lookup != null && !lookup.isDone()
                         ? lookup
                         : CompletableFuture.supplyAsync(() -> lookUp(peer), resolvers));
+        InetSocketAddress last = lastAddresses.get(peer.index());
+        return last == null
+                ? current
+                : current.exceptionally(_ -> last)
+                        .completeOnTimeout(last, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private InetSocketAddress lookUp(NodeConfig peer) {
         NodeConfig current = reloadIfChanged().layout().findNode(peer.id()).orElse(peer);
-        var address = new InetSocketAddress(current.host(), current.port());
+        InetSocketAddress address = resolveHost.apply(current.host(), current.port());
         if (address.isUnresolved()) {
             throw new IllegalStateException("host " + current.host() + " has no address");
         }
+        lastAddresses.put(peer.index(), address);
         return address;
     }
 

@@ -5,9 +5,12 @@ import io.netty.util.AttributeKey;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionTable {
     /** The owner of a connection that has not authenticated. No principal or node has this name. */
     public static final String ANONYMOUS = "";
+
+    /** The user event that asks a channel to close once it has sent its pending responses. */
+    public static final Object DRAIN_EVENT = new Object();
 
     private static final AttributeKey<Slot> SLOT = AttributeKey.valueOf(ConnectionTable.class, "slot");
 
@@ -28,6 +34,7 @@ public final class ConnectionTable {
     private final SequencedSet<Slot> anonymousSlots = new LinkedHashSet<>();
     private final Map<String, SequencedSet<Slot>> slotsByOwner = new HashMap<>();
     private int ownedCount;
+    private boolean isDraining;
 
     public ConnectionTable(int maxCount) {
         this.maxCount = maxCount;
@@ -39,8 +46,32 @@ public final class ConnectionTable {
         channel.attr(SLOT).get().setOwner(owner);
     }
 
+    /** Refuses new connections, sends {@link #DRAIN_EVENT} to the others, and completes when they have closed. */
+    public CompletableFuture<Void> drainConnections() {
+        return CompletableFuture.allOf(
+                startDraining().stream().map(ConnectionTable::drainChannel).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private synchronized List<Channel> startDraining() {
+        isDraining = true;
+        return Stream.concat(
+                        anonymousSlots.stream(), slotsByOwner.values().stream().flatMap(Set::stream))
+                .map(slot -> slot.channel)
+                .toList();
+    }
+
+    private static CompletableFuture<Void> drainChannel(Channel channel) {
+        var closed = new CompletableFuture<Void>();
+        channel.closeFuture().addListener(_ -> closed.complete(null));
+        channel.eventLoop().execute(() -> channel.pipeline().fireUserEventTriggered(DRAIN_EVENT));
+        return closed;
+    }
+
     /** Adds channel as anonymous, and returns the channel that the caller must close to stay within the limit. */
     synchronized @Nullable Channel addChannel(Channel channel) {
+        if (isDraining) {
+            channel.eventLoop().execute(channel::close);
+        }
         Channel replaced = ownedCount + anonymousSlots.size() < maxCount ? null : evictSlot(anonymousSlots.getFirst());
         var slot = new Slot(channel);
         anonymousSlots.add(slot);

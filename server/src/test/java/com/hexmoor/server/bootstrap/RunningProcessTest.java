@@ -1,0 +1,98 @@
+package com.hexmoor.server.bootstrap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.Topology;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunningProcessTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @TempDir
+    Path directory;
+
+    private TestNodes nodes;
+
+    @BeforeEach
+    void createCluster() {
+        nodes = new TestNodes(directory, Topology.LOOPBACK_HOST, Map.of());
+    }
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        nodes.stopAll();
+    }
+
+    @Test
+    void nodeLogicLearnsAReplacedAddress() throws Exception {
+        var changed = new CompletableFuture<ClusterConfig>();
+        nodes.start(nodes.getNode(0), new TestNodes.RecordingNode() {
+            @Override
+            public void onClusterChanged(ClusterConfig previous) {
+                changed.complete(process.getCluster());
+            }
+        });
+        ClusterConfig file = nodes.readCluster();
+        ClusterConfig replaced = file.withNodes(file.nodes().stream()
+                .map(node -> node.id().equals("relay-0") ? node.withAddress("127.0.0.2", node.port()) : node)
+                .toList());
+        ClusterToml.write(nodes.files.getClusterFile(), replaced);
+        assertThat(changed.thenApply(ClusterConfig::layout))
+                .succeedsWithin(TIMEOUT)
+                .isEqualTo(replaced.layout());
+    }
+
+    @Test
+    void stoppingGatewayClosesIdleConnectionsAndFinishesItsHttpRequests() throws Exception {
+        NodeProcess gateway = nodes.start(TestNodes.GATEWAY).process;
+        String body = "{\"transfers\":[]}";
+        try (Socket busy = connectToGateway();
+                Socket idle = connectToGateway()) {
+            BufferedReader idleInput = createReader(idle);
+            sendText(idle, "GET /healthz HTTP/1.1\r\n\r\n");
+            assertThat(idleInput.readLine()).startsWith("HTTP/1.1 200");
+            BufferedReader busyInput = createReader(busy);
+            sendText(
+                    busy,
+                    "POST /v1/transfers HTTP/1.1\r\nAuthorization: Bearer " + TestNodes.VALID_TOKEN
+                            + "\r\nExpect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n");
+            assertThat(busyInput.readLine()).startsWith("HTTP/1.1 100");
+
+            CompletableFuture<Boolean> stopped = gateway.shutDown();
+            assertThat(idleInput.lines()).noneMatch(line -> line.contains("HTTP/1.1"));
+            sendText(busy, body);
+            assertThat(busyInput.lines()).contains("HTTP/1.1 200 OK");
+            assertThat(stopped).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    private Socket connectToGateway() throws Exception {
+        var socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                nodes.getNode(TestNodes.GATEWAY).httpPort());
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        return socket;
+    }
+
+    private static BufferedReader createReader(Socket socket) throws Exception {
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+    }
+
+    private static void sendText(Socket socket, String text) throws Exception {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
+    }
+}
