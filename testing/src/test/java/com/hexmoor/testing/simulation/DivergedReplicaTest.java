@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -19,6 +20,7 @@ import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
@@ -39,8 +41,8 @@ class DivergedReplicaTest {
             new Leg("EUR", PAYER, -500),
             new Leg("EUR", PAYEE, 500));
 
-    private final DamageCluster cluster =
-            new DamageCluster(Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64"));
+    private final DamageCluster cluster = new DamageCluster(
+            Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "64", "history_fetch_bytes", "1000"));
     private final SimulatedMachine diverged = cluster.replicas.getFirst();
     private final List<SimulatedMachine> healthy = cluster.replicas.subList(1, 3);
 
@@ -135,6 +137,50 @@ class DivergedReplicaTest {
     }
 
     @Test
+    @ExpectedFailure("the replicas are ready")
+    void ledgerResumesAfterAnotherHasStoredItsWrongOutcome() {
+        executeOnDivergedReplica(FX_OVERDRAFT);
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.runFor(60);
+        assertThat(healthy)
+                .as("the replicas are ready")
+                .allMatch(machine -> machine.getStatus().ready());
+    }
+
+    @Test
+    void laggingReplicasCopyNoSnapshotOfTheLoneSurvivor() {
+        Workload workload = cluster.started.workload;
+        alterAfterPause();
+        for (long firstId = 10_000_000; firstId < 10_008_000; firstId += 200) {
+            workload.submitOperations(
+                    workload.getAdmin(),
+                    LongStream.range(firstId, firstId + 200)
+                            .<LedgerOperation>mapToObj(id -> Transfer.of(TransferId.of(id), "USD", PAYER, PAYEE, 1))
+                            .toList());
+            cluster.context.getScheduler().runFor(SECOND / 500);
+        }
+        cluster.started.requireFinished(10 * SECOND);
+        healthy.forEach(SimulatedMachine::crash);
+        cluster.commitTransfers("EUR", 2000);
+        healthy.forEach(machine -> cluster.context
+                .getCluster()
+                .getNetwork()
+                .setRouteDelayNanos(
+                        diverged.getConfig().index(), machine.getConfig().index(), SECOND / 20));
+        // New relays have no earlier batches, so the replicas must catch up from their sibling.
+        cluster.context
+                .findMachines(node -> node.role() == Role.RELAY)
+                .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
+        cluster.runFor(3);
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        requireOnlyDivergedRebuilds();
+        assertThat(healthy)
+                .allSatisfy(machine -> assertThat(cluster.findEvents(machine, "snapshot_started"))
+                        .isEmpty());
+        requireCorrectBalances();
+    }
+
+    @Test
     void copyOfADivergedReplicaDoesNotOutvoteACorrectOne() {
         executeOnDivergedReplica(PAYMENT);
         SimulatedMachine copy = healthy.getLast();
@@ -181,16 +227,20 @@ class DivergedReplicaTest {
 
     /** The other replicas stop just before the transfer is sequenced. It then leaves the relays' windows. */
     private Call executeOnDivergedReplica(Transfer transfer) {
+        alterAfterPause();
+        Call call = executeOperation(transfer);
+        healthy.forEach(SimulatedMachine::crash);
+        cluster.commitTransfers("EUR", 2000);
+        return call;
+    }
+
+    private void alterAfterPause() {
         healthy.forEach(SimulatedMachine::pause);
         long position = diverged.getStatus().position();
         // The relays still have the others' hashes at the current position.
         executeOperation(Transfer.of(TransferId.of(9_000_003), "EUR", PAYER, PAYEE, 1));
         cluster.waitUntil("the replica has advanced", () -> diverged.getStatus().position() > position);
         alterAccountTable();
-        Call call = executeOperation(transfer);
-        healthy.forEach(SimulatedMachine::crash);
-        cluster.commitTransfers("EUR", 2000);
-        return call;
     }
 
     /** Keeps every checksum and hash consistent, as a defect in the execution would. */

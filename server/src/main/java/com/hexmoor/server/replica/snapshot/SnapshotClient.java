@@ -41,6 +41,9 @@ public final class SnapshotClient {
     /** Executing a byte of history takes about as long as copying this many; see journal/snapshots.md. */
     private static final int EXECUTION_COST = 2;
 
+    /** A lone survivor only finishes the sequenced operations. This many times minLagBytes is taken as a bound on those. */
+    private static final int MAX_SURVIVOR_LAG_FACTOR = 64;
+
     private final NodeRuntime runtime;
     private final int ledger;
     private final ReplicaDirectory directory;
@@ -113,6 +116,7 @@ public final class SnapshotClient {
             download.addSource(source);
         } else if (isUsable
                 && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
+                && (isCatchUpStalled || !isBehindLoneSurvivor(source.manifest, historyBytes))
                 && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
             primaryNode = link.getPeer();
             startDownload(source.manifest, source, catchUp);
@@ -241,6 +245,16 @@ public final class SnapshotClient {
         double skippedShare = (double) (manifest.checkpointPosition() - position) / (manifest.endPosition() - position);
         double skippedBytes = skippedShare * (manifest.historyBytes() - historyBytes);
         return isCatchUpStalled || manifest.getFileBytes() < EXECUTION_COST * skippedBytes;
+    }
+
+    /** If both other replicas copied a lone survivor, no independent state would remain to detect its divergence. */
+    private boolean isBehindLoneSurvivor(SnapshotManifest manifest, long historyBytes) {
+        return positionAtRequest > 0
+                && (manifest.historyBytes() - historyBytes) / MAX_SURVIVOR_LAG_FACTOR <= minLagBytes
+                && statuses.values().stream()
+                                .filter(status -> status.report().executedPosition() >= manifest.checkpointPosition())
+                                .count()
+                        < 2;
     }
 
     /** A copy of a diverged replica has its accounts, whereas executing the history recomputes them. */
