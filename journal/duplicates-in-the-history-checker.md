@@ -16,6 +16,9 @@ duplicates. Its replacement was skipped with the Java client, whose resends the 
 **Rejected.** The original rule unchanged contradicts the documented lookups. An age limit does too: a connection that resends many
 operations has even its newest ids looked up.
 
+**Wrong guess.** The observer first forgot an operation at its first outcome, and a few seeds in thousands then failed. The client ignores an
+outcome from its previous gateway that arrives between two attempts, and resends the operation.
+
 **Limit.** The first check compares totals, so each lookup whose answer was lost can hide one missing entry.
 
 **Tests.** `HistoryCheckerTest.detectsDuplicateWithoutALogEntryOrALookup` and `detectsDuplicateOfAnOperationThatTheLibrarySentOnce`.

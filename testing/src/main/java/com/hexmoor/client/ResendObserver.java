@@ -9,6 +9,7 @@ import com.hexmoor.protocol.frame.ResultFrame;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Reads one client's frames, so that a checker can tell a duplicate that the library caused by a resend from a false
@@ -20,6 +21,9 @@ public final class ResendObserver implements GatewayTransport, ResultFrame.Handl
 
     /** By operation number: the attempts that were sent and not refused. */
     private final Long2LongCounterMap attemptCounts = new Long2LongCounterMap(0);
+
+    /** A bit for each number with an outcome. The client ignores one that arrives between two attempts, and resends. */
+    private final Long2LongHashMap answeredBits = new Long2LongHashMap(0);
 
     /** onResentDuplicate gets the position in each duplicate result that follows two attempts that were not refused. */
     ResendObserver(GatewayTransport transport, LongConsumer onResentDuplicate) {
@@ -74,7 +78,10 @@ public final class ResendObserver implements GatewayTransport, ResultFrame.Handl
 
     @Override
     public void onOutcome(long operationNumber, int outcome, long position, long timeMillis) {
-        if (attemptCounts.remove(operationNumber) > 1 && Outcome.isDuplicate(outcome)) {
+        long wordIndex = operationNumber / Long.SIZE;
+        long bit = 1L << (operationNumber % Long.SIZE);
+        boolean wasAnswered = (answeredBits.put(wordIndex, answeredBits.get(wordIndex) | bit) & bit) != 0;
+        if ((attemptCounts.remove(operationNumber) > 1 || wasAnswered) && Outcome.isDuplicate(outcome)) {
             onResentDuplicate.accept(position);
         }
     }

@@ -30,6 +30,17 @@ class ResendObserverTest {
         assertThat(positions).containsExactly(102L, 103L);
     }
 
+    @Test
+    void reportsAResendAfterAnOutcomeThatTheClientIgnored() {
+        sendOperations(0, 2);
+        observer.onOutcome(0, Outcome.COMMITTED, 100, 0);
+        sendOperations(0, 1);
+        observer.onOutcome(0, DUPLICATE, 100, 0);
+        observer.onOutcome(1, DUPLICATE, 101, 0);
+
+        assertThat(positions).containsExactly(100L);
+    }
+
     private void sendOperations(long firstNumber, int count) {
         var frame = new ByteWriter();
         SubmitFrame.writeHeader(frame, firstNumber, 1000);
