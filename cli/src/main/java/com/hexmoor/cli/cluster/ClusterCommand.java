@@ -8,6 +8,7 @@ import com.hexmoor.server.config.ClusterValidator;
 import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.process.archive.Archives;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
@@ -135,6 +136,10 @@ public final class ClusterCommand {
                     config.settings().withOverrides(options.createSettings().values())));
             if (!updated.equals(config)) {
                 ClusterValidator.validate(updated);
+                if (!config.settings().values().containsKey("archive_url")) {
+                    // The cluster has had no archive, so the store can hold no later log.
+                    Archives.prepareStore(updated, files.directory());
+                }
                 ClusterToml.write(files.getClusterFile(), updated);
                 command.commandLine()
                         .getErr()

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.client.ClientConfig;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterFiles;
+import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Settings;
+import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.process.disk.DataDirectory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -75,6 +81,20 @@ class ClusterCommandTest {
             runCommand(directory, "cluster", "stop").assertSucceeded();
         }
         runCommand(directory, "status").assertFailedWith("none of the 10 nodes is running");
+    }
+
+    @Test
+    void clusterWithoutAnArchiveGetsItsDirectoryInTheDefaultOne() {
+        var files = new ClusterFiles(root);
+        ClusterConfig config = LocalCluster.create(
+                        root, new Topology(List.of("USD"), 1, 1, 0), new Settings(Map.of("archive_url", "")))
+                .getConfig();
+        ClusterToml.write(files.getClusterFile(), config.withSettings(new Settings(Map.of())));
+
+        // The unknown id ends the command after it has saved the settings.
+        runCommand(root, "cluster", "start", "--node", "absent");
+        assertThat(files.getClusterFile()).content().contains("file:archive");
+        assertThat(root.resolve("archive/" + config.clusterId())).isDirectory();
     }
 
     @Test

@@ -2,9 +2,11 @@ package com.hexmoor.server.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.runtime.Link;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -77,6 +79,20 @@ class RunningProcessTest {
             sendText(busy, body);
             assertThat(busyInput.lines()).contains("HTTP/1.1 200 OK");
             assertThat(stopped).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void stoppingGatewaySendsItsQueuedFramesAndThenEndsItsOutput() throws Exception {
+        TestNodes.RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        var frame = new byte[8 << 20];
+        try (Socket client =
+                nodes.connectWithTls(nodes.getNode(TestNodes.GATEWAY).clientPort(), null)) {
+            TestNodes.writeFrames(client, new byte[] {FrameType.PING});
+            Link link = gateway.takeEvent().link();
+            gateway.process.getLoop().post(() -> link.send(frame, 0, frame.length));
+            var _ = gateway.process.shutDown();
+            assertThat(client.getInputStream().readAllBytes().length).isEqualTo(Integer.BYTES + frame.length);
         }
     }
 
