@@ -103,6 +103,12 @@ final class PublishedLog {
             while (message.hasRemaining()) {
                 Batch batch = Batch.decode(message);
                 assertThat(batch.end().position()).isLessThanOrEqualTo(committedPosition);
+                if (batch.chunks().isEmpty()) {
+                    // A sequencer that no longer has its newest batch sends only that batch's end.
+                    assertThat(batch.end()).isEqualTo(batch.start());
+                    assertThat(batch.end().position()).isEqualTo(committedPosition);
+                    continue;
+                }
                 assertThat(batches.computeIfAbsent(batch.start().position(), _ -> batch)
                                 .end())
                         .as("the batch after %s from sequencer %d", batch.start(), sequencer)
