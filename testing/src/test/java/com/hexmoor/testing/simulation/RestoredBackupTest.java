@@ -53,9 +53,9 @@ class RestoredBackupTest {
         assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(restoredPosition + 1500);
     }
 
-    /** With later transfers the duplicate is in a segment, and without them in a tail. */
+    /** With many later transfers the duplicate is in a segment, and with one in a tail. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 400})
+    @ValueSource(ints = {1, 400})
     void duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive(int laterCount) {
         List<LedgerOperation> transfers = createTransfers(2200);
         commitOperations(old.context, old.started.workload, transfers);
@@ -68,6 +68,9 @@ class RestoredBackupTest {
 
         startWithoutOldArchive(restored);
 
+        assertThat(restored.findMachines(node -> node.ledgers().contains(0)))
+                .map(machine -> machine.getStatus().replicas().getFirst().position())
+                .containsOnly((long) expected.size());
         oldArchive.setFailureProbability(0);
         assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog())
                 .isEqualTo(expected);
