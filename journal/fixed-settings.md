@@ -11,7 +11,7 @@
 version 2 ignores.
 
 **Rejected, not built.** Recording the values in the log would also cover an empty replica that starts after all three sequencers have restarted with the same wrong value. Every replica with data
-exits in that case, and names the setting.
+exits in that case, and names the setting, but the sequencers archive the wrong value until it is corrected. `archiveKeepsAFixedSettingThatAllSequencersHaveChanged` shows this, and is expected to fail.
 
 **Cost.** About 8 bytes in a greeting and 17 in a checkpoint. A node with a wrong value is cut off, whatever its role. Nodes of link protocol version 2 are not compared.
 

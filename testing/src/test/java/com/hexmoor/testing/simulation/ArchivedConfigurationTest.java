@@ -7,6 +7,7 @@ import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -51,6 +52,20 @@ class ArchivedConfigurationTest {
 
         assertThat(machine.getStatus().ready()).isFalse();
         assertThat(machine.getStatus().problems()).anyMatch(problem -> problem.contains(name));
+    }
+
+    @Test
+    @ExpectedFailure("the archived segment size")
+    void archiveKeepsAFixedSettingThatAllSequencersHaveChanged() {
+        for (SimulatedMachine machine : sequencers) {
+            editSettings(machine, Map.of("history_segment_bytes", "8192"));
+            cluster.restartMachine(machine, _ -> {});
+        }
+        cluster.runFor(10);
+
+        assertThat(new ClusterBackup(archive).getConfiguration())
+                .as("the archived segment size")
+                .contains("history_segment_bytes = \"4096\"");
     }
 
     @Test
