@@ -3,6 +3,7 @@ package com.hexmoor.server.bootstrap;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.membership.Membership;
 import com.hexmoor.server.process.ThreadedWorkerPool;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
@@ -114,6 +115,11 @@ final class ScratchRuntime implements NodeRuntime {
     @Override
     public ClusterConfig getCluster() {
         return group.cluster;
+    }
+
+    @Override
+    public int getProtocolVersion(Link link) {
+        return Membership.NEWEST_PROTOCOL;
     }
 
     @Override

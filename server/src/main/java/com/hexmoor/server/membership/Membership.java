@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * file only once the log or a peer has confirmed it.
  */
 public final class Membership implements Node {
+    /** The protocol version between two nodes of this release. */
+    public static final int NEWEST_PROTOCOL = Greeting.NEWEST_PROTOCOL;
+
     /**
      * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, and whether the node has an archive.
      * Protocol version 2 sends only the first, with a confirmed layout.
