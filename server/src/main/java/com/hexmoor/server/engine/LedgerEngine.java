@@ -241,6 +241,11 @@ public final class LedgerEngine {
         publisher.restart();
     }
 
+    /** See {@link ChainPublisher#setMaxNewEntryBytes}. */
+    public void setMaxNewChainBytes(long maxBytes) {
+        publisher.setMaxNewEntryBytes(maxBytes);
+    }
+
     /** Returns the outcomes, reads and chain links that are new. The caller clears the stream once it has sent them. */
     public ResultStream collectPublication(boolean hasSubscribers) {
         publisher.publishReads(ledger, recorder.results);

@@ -6,8 +6,6 @@ import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.server.config.Role;
-import com.hexmoor.server.graph.DependencyGraph;
-import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.ArrayList;
@@ -24,10 +22,6 @@ final class AdmissionControl {
 
     /** Outlasts the charges of the operations that a stalled ledger holds. */
     private static final long STALL_ALLOWANCE_NANOS = 600_000_000;
-
-    /** The most that one unit of an operation's cost adds to {@link #chargeHeap} on one ledger. */
-    private static final int MAX_HEAP_BYTES_PER_COST =
-            DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
 
     private final NodeRuntime runtime;
     private final GatewaySettings settings;
@@ -384,26 +378,25 @@ final class AdmissionControl {
         return true;
     }
 
-    /** Counts the heap that operation takes on each of its ledgers if it waits, and if all but its first debit there do too. */
+    /** Counts the heap that operation takes on each of its ledgers if all of its checks wait. */
     private void chargeHeap(Operation operation) {
         for (int index = 0; index < operation.participantCount; index++) {
-            int ledger = operation.participants[index];
-            int legCount = 0;
-            int debitCount = 0;
-            for (int leg = 0; leg < operation.legCount; leg++) {
-                legCount += operation.legLedgers[leg] == ledger ? 1 : 0;
-                debitCount += operation.legLedgers[leg] == ledger && operation.legAmounts[leg] < 0 ? 1 : 0;
-            }
-            int entryCount = Math.max(0, debitCount - 1) + operation.conditionCount;
-            gates[ledger].unreportedBytes.addUnits(DependencyGraph.OPERATION_BYTES
-                    + (long) DependencyGraph.UNORDERED_LEG_BYTES * legCount
-                    + (long) QueuePool.WAITING_ENTRY_BYTES * entryCount);
+            gates[operation.participants[index]].chargeOperation();
+        }
+        for (int leg = 0; leg < operation.legCount; leg++) {
+            gates[operation.legLedgers[leg]].chargeCheck(operation.legAccounts[leg], operation.legAmounts[leg] < 0);
+        }
+        for (int index = 0; index < operation.conditionCount; index++) {
+            gates[operation.conditionLedgers[index]].chargeCheck(operation.conditionAccounts[index], true);
+        }
+        if (operation.type == Operation.UPDATE_ACCOUNT) {
+            gates[operation.ledger].chargeCheck(operation.account, true);
         }
     }
 
     /** Each gateway uses an equal part of a ledger's credit. An operation that has its outcome needs none, reported or not. */
     private @Nullable RefusalCause checkHeapCredits(Operation operation) {
-        long maxUnansweredBytes = window.getCostInFlight() * MAX_HEAP_BYTES_PER_COST;
+        long maxUnansweredBytes = window.getCostInFlight() * LedgerGate.MAX_HEAP_BYTES_PER_COST;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
             if (Math.min(gate.unreportedBytes.getCount(), maxUnansweredBytes) * gatewayCount

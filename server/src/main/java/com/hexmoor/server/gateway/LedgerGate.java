@@ -1,6 +1,8 @@
 package com.hexmoor.server.gateway;
 
 import com.hexmoor.protocol.frame.ErrorCode;
+import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.HeapCredit;
@@ -10,6 +12,12 @@ import java.util.Arrays;
 final class LedgerGate {
     /** The window keeps overload far below this backlog, so such a replica has stopped although it still reports. */
     private static final int STALL_MILLIS = 2000;
+
+    /** The most that is charged for one unit of an operation's cost, which is at least 2. */
+    static final int MAX_HEAP_BYTES_PER_COST =
+            DependencyGraph.OPERATION_BYTES / 2 + DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES;
+
+    private static final int RECENT_ACCOUNT_COUNT = 64;
 
     final RefusalCause unavailable;
     final RefusalCause backlogged;
@@ -30,6 +38,9 @@ final class LedgerGate {
 
     /** The admission window for operations on this ledger. */
     double costLimit;
+
+    /** A direct-mapped cache of the accounts for which a queue has been charged. */
+    private final long[] recentAccounts = new long[RECENT_ACCOUNT_COUNT];
 
     private boolean isSaturated;
     private long[] saturatedAccounts = {};
@@ -111,6 +122,20 @@ final class LedgerGate {
     /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
     boolean mayHaveUndecided() {
         return credit.hasUndecided() || unreportedBytes.getCount() > 0;
+    }
+
+    void chargeOperation() {
+        unreportedBytes.addUnits(DependencyGraph.OPERATION_BYTES);
+    }
+
+    /** Any check gets an entry behind a waiting one. If it may wait itself, its account also needs a queue. */
+    void chargeCheck(long account, boolean mayWait) {
+        unreportedBytes.addUnits(DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES);
+        int index = Long.hashCode(account) & (RECENT_ACCOUNT_COUNT - 1);
+        if (mayWait && recentAccounts[index] != account) {
+            recentAccounts[index] = account;
+            unreportedBytes.addUnits(QueuePool.QUEUE_BYTES);
+        }
     }
 
     boolean hasSaturation() {

@@ -17,6 +17,7 @@ public final class ChainPublisher {
     private final BitSet neededTags = new BitSet();
 
     private long linkCount;
+    private long maxOrderedLegCount = Long.MAX_VALUE;
 
     public ChainPublisher(DependencyGraph graph) {
         this.graph = graph;
@@ -25,6 +26,14 @@ public final class ChainPublisher {
     /** Returns the number of links published so far. */
     public long getLinkCount() {
         return linkCount;
+    }
+
+    /**
+     * Limits the heap of the entries that one publication's new chains create. An account that exceeds it gets no chain, and the
+     * replica settles its checks alone.
+     */
+    public void setMaxNewEntryBytes(long maxBytes) {
+        maxOrderedLegCount = maxBytes / QueuePool.ENTRY_BYTES;
     }
 
     /** Makes the next publication complete, for a receiver that starts with no reads and no chains. */
@@ -52,7 +61,9 @@ public final class ChainPublisher {
         long legCount = 0;
         for (int index = 0; index < graph.pool.trackers.size(); index++) {
             QueueTracker tracker = graph.pool.trackers.get(index);
-            if (tracker.unsettledCount > 0 && tracker.queue.unorderedCount > 0) {
+            if (tracker.unsettledCount > 0
+                    && tracker.queue.unorderedCount > 0
+                    && legCount + tracker.queue.unorderedCount <= maxOrderedLegCount) {
                 neededTags.set(tracker.queue.tag);
                 legCount += tracker.queue.unorderedCount;
             }
@@ -67,7 +78,7 @@ public final class ChainPublisher {
         AccountQueue queue = tracker.queue;
         if (tracker.unsettledCount > 0) {
             tracker.linksSinceUnsettled = 0;
-            if (!tracker.chained) {
+            if (!tracker.chained && queue.unorderedCount == 0) {
                 tracker.chained = true;
                 tracker.firstUnpublished = queue.sentinel.next;
                 tracker.linkCorrection = 0;

@@ -18,8 +18,8 @@ public final class QueuePool extends Padded {
         void onEmpty(AccountQueue queue);
     }
 
-    private static final int QUEUE_BYTES = 448;
-    private static final int ENTRY_BYTES = 168;
+    public static final int QUEUE_BYTES = 448;
+    public static final int ENTRY_BYTES = 168;
 
     /** The most that one waiting check or balance read adds to the heap. */
     public static final int WAITING_ENTRY_BYTES = QUEUE_BYTES + ENTRY_BYTES;

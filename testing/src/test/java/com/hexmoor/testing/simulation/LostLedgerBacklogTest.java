@@ -12,6 +12,7 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
@@ -42,6 +43,13 @@ class LostLedgerBacklogTest {
 
     @Test
     void independentTransfersCommitThroughTenMinutesWithEightThousandWaiting() {
+        // The lost ledger's own credit must cover all of the transfers, because no report renews it.
+        for (SimulatedMachine machine : lostMachines) {
+            machine.crash();
+            machine.setMemoryBytes(256 << 20);
+            machine.start(NodeFactory::createNode);
+        }
+        scheduler.runFor(10 * SECOND);
         openCustomers("USD", 8000);
         loseLedger();
         submitOperations(8000, customer -> createExchange("EUR", MAKER + 1, "USD", customer, 1));
@@ -83,6 +91,36 @@ class LostLedgerBacklogTest {
 
         submitOperations(4000, _ -> createExchange("EUR", MAKER + 1, "USD", 0, PAYEE_COUNT));
         scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    @Test
+    void burstOfDependentDebitsBeforeTheLossIsNoticedFitsTheHeap() {
+        openCustomers("USD", 130 * PAYEE_COUNT);
+        loseLedger();
+
+        submitOperations(130, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+        submitOperations(130 * PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+        scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    @Test
+    void chainsOfAccountsWithManyWaitingLegsFitTheHeap() {
+        openCustomers("USD", PAYEE_COUNT);
+        loseLedger();
+        submitOperations(400, _ -> createExchange("EUR", MAKER + 1, "USD", 0, PAYEE_COUNT));
+        scheduler.runFor(100 * MILLISECOND);
+        submitOperations(400, _ -> createExchange("EUR", MAKER + 1, "USD", 0, PAYEE_COUNT));
+        scheduler.runFor(2 * SECOND);
+        assertThat(countWaitingOnUsd()).isEqualTo(800);
+
+        submitOperations(PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+        scheduler.runFor(SECOND);
 
         requireIndependentWork();
         requireRecovery();

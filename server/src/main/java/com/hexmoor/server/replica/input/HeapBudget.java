@@ -178,14 +178,16 @@ public final class HeapBudget {
             return hasStalledReplica() && sumShares(share -> share.graphBytes) >= maxGraphBytes * SATURATED_FRACTION;
         }
 
+        /** Returns the replica's part of what the node has left for operations that wait. */
+        long getFreeGraphBytes() {
+            return (long)
+                    (Math.max(0, maxGraphBytes * CREDIT_FRACTION - sumShares(share -> share.graphBytes)) * fraction);
+        }
+
         /** Returns the size of the operations that gateways may admit before the next report. */
         long getCreditBytes() {
-            double freeBytes = maxGraphBytes * CREDIT_FRACTION - sumShares(share -> share.graphBytes);
-            // A debit that waits for a stalled transfer takes about twice the size that gateways count.
-            double nodeBytes = hasStalledReplica()
-                    ? Math.max(freeBytes / 2, maxGraphBytes * MIN_STALLED_CREDIT_FRACTION)
-                    : Math.max(freeBytes, maxGraphBytes * MIN_CREDIT_FRACTION);
-            return (long) (nodeBytes * fraction);
+            double minFraction = hasStalledReplica() ? MIN_STALLED_CREDIT_FRACTION : MIN_CREDIT_FRACTION;
+            return Math.max(getFreeGraphBytes(), (long) (maxGraphBytes * minFraction * fraction));
         }
 
         /** Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. */

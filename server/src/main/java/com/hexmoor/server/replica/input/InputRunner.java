@@ -131,6 +131,7 @@ public final class InputRunner {
             lastProgressNanos = nowNanos;
         }
         memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
+        engine.setMaxNewChainBytes(memory.isStalled() ? memory.getFreeGraphBytes() : Long.MAX_VALUE);
         turnBytes = 0;
         return deadline;
     }
