@@ -11,10 +11,12 @@ its peers only after it has caught up. The result lives in memory alone, since a
 
 **Rejected, not built.** Waiting only after an election without trusted votes: the sequencers become trusted while they wait, so the next leader would admit.
 
+**A mistake in the first version.** A follower without `archive_url` told its peers that the log had passed.
+
 **Cost: availability.** If all three sequencers restart during an archive outage, as after a power loss, the cluster admits nothing and answers no fresh read until the
 archive is back. Before, fresh transfers kept committing. Current disks and old copies look alike, so no design keeps both promises, and we chose safety.
 `trusted_sequencers` lets an operator vouch for the disks. Peers of the earlier release send no result, so the upgrade needs a reachable archive. `LOG_END` has two more bytes, which they ignore.
 
-**Limit.** A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detectable there. Nor is any without an archive.
+**Limit.** A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detectable there. Nor is any if the leader has no `archive_url`.
 
 **Tests.** In `ArchiveOwnershipTest`: `archiveFaultDoesNotHideLostDisks`, `startOfAllSequencersWaitsForTheArchiveUnlessTheyAreTrusted`, `rollingRestartOfIdleSequencersNeedsNoArchive`.
