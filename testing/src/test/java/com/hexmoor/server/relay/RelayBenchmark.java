@@ -3,6 +3,7 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.membership.Membership;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
@@ -91,6 +92,11 @@ public final class RelayBenchmark implements NodeRuntime {
     @Override
     public ClusterConfig getCluster() {
         return RelayRecorder.CLUSTER;
+    }
+
+    @Override
+    public int getProtocolVersion(Link link) {
+        return Membership.NEWEST_PROTOCOL;
     }
 
     @Override
