@@ -16,6 +16,8 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class PublishedLog {
     /** By start position. */
     final TreeMap<Long, Batch> batches = new TreeMap<>();
 
+    private final Map<Long, LogCursor> cursorsByPosition = new HashMap<>(Map.of(0L, LogCursor.START));
     private LogCursor end = LogCursor.START;
 
     /** Returns a relay that subscribes to one sequencer, from the start again after each reconnect. */
@@ -103,6 +106,9 @@ final class PublishedLog {
             while (message.hasRemaining()) {
                 Batch batch = Batch.decode(message);
                 assertThat(batch.end().position()).isLessThanOrEqualTo(committedPosition);
+                assertThat(batch.end())
+                        .as("the end of a batch from sequencer %d", sequencer)
+                        .isEqualTo(cursorsByPosition.computeIfAbsent(batch.end().position(), _ -> batch.end()));
                 if (batch.chunks().isEmpty()) {
                     // A sequencer that no longer has its newest batch sends only that batch's end.
                     assertThat(batch.end()).isEqualTo(batch.start());

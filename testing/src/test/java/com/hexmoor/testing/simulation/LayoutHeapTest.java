@@ -44,7 +44,7 @@ class LayoutHeapTest {
 
     @Test
     void moveOfALargeLedgerKeepsTheAccountBudget() {
-        checkMove(0.7);
+        checkMove(0.7, () -> cluster.context.getScheduler().runFor(60 * SECOND));
         assertThat(target.getStatus().problems())
                 .anyMatch(problem -> problem.startsWith("USD does not fit in the heap"));
         assertThat(cluster.getMachine("ledger-usd-0").getStatus().replicas()).hasSize(1);
@@ -54,8 +54,7 @@ class LayoutHeapTest {
 
     @Test
     void moveOfASmallLedgerKeepsTheAccountBudget() {
-        checkMove(0.25);
-        operator.requireFinished();
+        checkMove(0.25, operator::requireFinished);
         assertThat(target.getStatus().replicas()).hasSize(2);
     }
 
@@ -79,12 +78,13 @@ class LayoutHeapTest {
     }
 
     /** Fills two nodes to accountRatio of their capacity, and moves the ledger of one to the other. */
-    private void checkMove(double accountRatio) {
+    private void checkMove(double accountRatio, Runnable awaitMove) {
         openAccounts("USD", cluster.getMachine("ledger-usd-0"), accountRatio);
         openAccounts("EUR", target, accountRatio);
         operator.changeLayout(
                 layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
-        cluster.context.getScheduler().runFor(63 * SECOND);
+        awaitMove.run();
+        cluster.context.getScheduler().runFor(3 * SECOND);
         assertThat(target.getRunningProcess().sumMetric(ACCOUNT_RATIO))
                 .as(ACCOUNT_PROMISE)
                 .isLessThanOrEqualTo(1);
