@@ -14,3 +14,5 @@ Keeping only the first token was considered and not built: a changed `admin_toke
 **Cost.** One byte in a revocation's entry, which the previous release ignores. Admin tokens that an earlier release revoked stay. So do the names of principals, which the log refers to.
 
 **Test.** `SequencerLimitsTest.rotationsOfAdminTokensKeepOnlyTheConfiguredOne`.
+
+`TokenTableTest.principalsWithoutTokensDoNotGrowTheTable` and `adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable` show what stays, and are expected to fail.

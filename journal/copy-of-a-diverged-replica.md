@@ -16,7 +16,7 @@ the whole history.
 **Cost.** An unconfirmed copy outvotes nobody. A correct copy rebuilds once more if the sibling that it is first compared with has diverged.
 
 **Limits.** Two copies of one source still confirm each other; otherwise a ledger that was rebuilt from its last copy would never vote again. A record that was altered before a replica stored it
-also reaches a sibling that fetches that history, and those two then agree. Both are by reading.
+also reaches a sibling that fetches that history, and those two then agree. In both cases the correct replica is outvoted, and every copy ends with the wrong balance. `DivergencePropagationTest` has an expected failure for each.
 
 **Measured.** The tester's script, with the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
 

@@ -19,7 +19,8 @@ intact copy. It now accepts a copy that joins the adjacent segments, and correct
 **Cost.** Eight bytes for each checkpoint file and about 12 for each sync, which earlier releases ignore. After the upgrade each replica writes one full checkpoint; until then its files
 lack the protection. Every block that is read from a segment has its operations' headers parsed, which we did not time.
 
-**Not covered.** By reading, a file of another kind in the place of a journal or checkpoint can look like an unknown format version, which stops the node.
+**Not covered.** A file of another kind in the place of a journal, and by reading of a checkpoint, can look like an unknown format version, which stops the node.
+`ReplicaDamageTest.journalWithACatalogsContentStopsNoNode` is expected to fail.
 
 **Tests.** `CheckpointStoreTest.detectsCheckpointOfAnotherLedger` and `detectsFileOfAnotherChain`, `HistoryTest.segmentOfAnotherLedgerIsDamaged`, and in `ReplicaDamageTest`
 `journalOfAnotherLedgerIsRefused` and `historyFileOfAnotherLedgerIsReplaced`.

@@ -10,3 +10,5 @@ a read was rejected, because sorting and a slow archive also give long gaps.
 **Cost.** A query that takes over 2 s runs on two replicas, and one that takes over 10 s on three.
 
 **Test.** `QueryFaultsTest.aReplicaWhoseTasksHangIsBypassedAndThenAvoided`.
+
+**Still open.** `status` does not report the hung disk. `KnownIssuesTest.statusReportsAHungDisk` is expected to fail.

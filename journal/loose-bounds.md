@@ -19,3 +19,5 @@ subset sum, so we did not try an exact rule.
 
 **Tests.** `DependencyGraphTest.waitingDebitsDoNotLowerTheBoundBelowTheOverdraftLimit` and `boundsSettleACreditWhileHalfOfTheRangeIsUndecided`. Both failed
 before the fix.
+
+`KnownIssuesTest.transferFundedByCorrelatedOutcomesCommitsWhileAnotherLedgerIsLost` shows the correlated case, and is expected to fail.

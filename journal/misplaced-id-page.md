@@ -10,3 +10,5 @@ in place of stopping the node. Files of format version 2 keep their fingerprints
 **Cost.** Four bytes for each layout, in format version 3.
 
 **Test.** `IdFileDamageTest.aRunWithTheContentOfAnEquallyLargeOneIsDetected`.
+
+**Still open.** Two equally large runs of format version 2 can still be confused, which only rewriting them would end; that was not tried. `Version2IdsTest.aPageOfAnEquallyLargeRunHidesNoId` is expected to fail.

@@ -14,3 +14,5 @@ origin. It prints where it writes, and the instructions set `archive_url`.
 **Cost.** A rehearsal without `archive_url` still takes space in the production store.
 
 **Tests.** `RestoreCommandTest.unusedRehearsalInTheSameStoreIsSkipped`.
+
+`rehearsalWithoutAnArchiveUrlLeavesTheSourceStoreUnchanged` shows the remaining write, and is expected to fail.

@@ -17,3 +17,5 @@ damaged tail through overlapping ones. A segment counts through its last record,
 **Cost.** A second listing of each ledger.
 
 **Test.** `ArchivedHistoryTest`.
+
+`RestoreCommandTest.lostLastTailNeedsConsent` shows the limit, and is expected to fail.

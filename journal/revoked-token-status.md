@@ -23,3 +23,5 @@ During an outage of all gateways, a token that was idle for two minutes gets 503
 ## Test
 
 `TokenLeaseTest.knownRevocationNeedsNoSequencer` and `TokenCheckerTest.uncheckedTokenSeesNoHashesAndMustBeInRegularUse`.
+
+`TokenCheckerTest.tokenRevokedJustBeforeAGatewayOutageIsRefused` shows the remaining case, and is expected to fail.

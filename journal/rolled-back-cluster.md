@@ -20,3 +20,5 @@ archive is back. Before, fresh transfers kept committing. Current disks and old 
 **Limit.** A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detectable there. Nor is any if the leader has no `archive_url`.
 
 **Tests.** In `ArchiveOwnershipTest`: `archiveFaultDoesNotHideLostDisks`, `startOfAllSequencersWaitsForTheArchiveUnlessTheyAreTrusted`, `rollingRestartOfIdleSequencersNeedsNoArchive`.
+
+`UndetectedRollbackTest.rollbackOfUnarchivedTransfersIsDetected` shows the limit, and is expected to fail.

@@ -17,3 +17,5 @@ originals; only segments do, hence the addition to tails. It has the form of a m
 **Cost.** 24 bytes in a tail for each duplicate or conflict. A duplicate in a tail that format version 2 wrote still needs the old archive, or the finished copy.
 
 **Tests.** `RestoredBackupTest.backupAdvancesWithoutTheOldArchive` and `duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive`.
+
+`duplicateInAVersion2TailIsLoadedWithoutTheOldArchive` shows the remaining case, and is expected to fail.

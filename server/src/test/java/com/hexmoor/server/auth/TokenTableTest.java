@@ -6,8 +6,10 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class TokenTableTest {
@@ -62,5 +64,40 @@ class TokenTableTest {
         assertThat(table.findValidToken("hash1999")).isNull();
         assertThat(table.findPrincipalName(3)).isEqualTo("member0");
         assertThat(table.getVersion()).isEqualTo(3999);
+    }
+
+    @Test
+    @ExpectedFailure("the table's growth")
+    void principalsWithoutTokensDoNotGrowTheTable() {
+        requireNoGrowth("member%04d"::formatted, true);
+    }
+
+    /** Earlier releases mark no revocation as evictable. */
+    @Test
+    @ExpectedFailure("the table's growth")
+    void adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable() {
+        requireNoGrowth(_ -> "admin", false);
+    }
+
+    @Test
+    void evictableAdminTokensDoNotGrowTheTable() {
+        requireNoGrowth(_ -> "admin", true);
+    }
+
+    /** Compares the sizes after 1,200 and 1,500 rotations, when the retained revocations are at their limit. */
+    private static void requireNoGrowth(IntFunction<String> principalById, boolean isEvictable) {
+        TokenTable table = TokenTable.EMPTY;
+        int expectedBytes = 0;
+        for (int id = 1; id <= 1500; id++) {
+            table = table.addToken(
+                            "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED)
+                    .revokeToken(id, isEvictable);
+            if (id == 1200) {
+                expectedBytes = table.encode(new ByteWriter()).getLength();
+            }
+        }
+        assertThat(table.encode(new ByteWriter()).getLength() - expectedBytes)
+                .as("the table's growth")
+                .isZero();
     }
 }

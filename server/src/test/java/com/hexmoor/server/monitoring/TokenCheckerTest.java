@@ -9,11 +9,13 @@ import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class TokenCheckerTest {
@@ -48,6 +50,41 @@ class TokenCheckerTest {
                 .isEqualTo(TokenVerdict.RESTRICTED);
         assertThat(cache.resolveVerdict("hash", TokenVerdict.UNKNOWN, 3 * limit + 1))
                 .isEqualTo(TokenVerdict.UNKNOWN);
+    }
+
+    @Test
+    @ExpectedFailure("the verdict on a revoked token")
+    void tokenRevokedJustBeforeAGatewayOutageIsRefused() {
+        checkRevocationBeforeOutage(false);
+    }
+
+    @Test
+    void revokedTokenThatWasUsedBeforeAGatewayOutageIsRefused() {
+        checkRevocationBeforeOutage(true);
+    }
+
+    private void checkRevocationBeforeOutage(boolean isUsedAfterRevocation) {
+        var gatewayVerdict = new AtomicReference<>(TokenVerdict.READS_LOG);
+        var checker = new TokenChecker(
+                () -> cluster,
+                Runnable::run,
+                cluster.nodes().getFirst(),
+                null,
+                (_, _) -> gatewayVerdict.get() == TokenVerdict.UNKNOWN
+                        ? CompletableFuture.failedFuture(new IOException("refused"))
+                        : CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
+                                .writeString(gatewayVerdict.get().name())
+                                .toByteArray())));
+        assertThat(checker.check("token")).isEqualTo(TokenVerdict.READS_LOG);
+        gatewayVerdict.set(TokenVerdict.INVALID);
+        if (isUsedAfterRevocation) {
+            assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
+        }
+        gatewayVerdict.set(TokenVerdict.UNKNOWN);
+
+        assertThat(checker.check("token"))
+                .as("the verdict on a revoked token")
+                .isIn(TokenVerdict.INVALID, TokenVerdict.UNKNOWN);
     }
 
     private static ClusterConfig createCluster(int gatewayCount) {

@@ -4,6 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.replica.CapacityWarnings.LedgerFigures;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,14 @@ class CapacityWarningsTest {
                         warning -> assertThat(warning).contains("damaged objects"),
                         warning -> assertThat(warning).contains("has waited over 5 s"),
                         warning -> assertThat(warning).startsWith("accounts take 85%"));
+    }
+
+    @Test
+    @ExpectedFailure("the warnings about a backup that is 90 s old")
+    void warnsOfABackupThatIsOverAMinuteOld() {
+        assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 90 * SECOND, 0, 0, 0, 0, 0)), 100, 0))
+                .as("the warnings about a backup that is 90 s old")
+                .anyMatch(warning -> warning.startsWith("the archive lags"));
     }
 
     private List<String> sampleChecks(long checkCount, long decidedCount) {

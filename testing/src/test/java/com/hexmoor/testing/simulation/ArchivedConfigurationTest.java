@@ -123,7 +123,7 @@ class ArchivedConfigurationTest {
         assertThat(backup.listDamage()).isEmpty();
     }
 
-    private static void editSettings(SimulatedMachine machine, Map<String, String> values) {
+    static void editSettings(SimulatedMachine machine, Map<String, String> values) {
         ClusterConfig config = machine.getFileConfig();
         machine.setFileConfig(config.withSettings(config.settings().withOverrides(values)));
     }

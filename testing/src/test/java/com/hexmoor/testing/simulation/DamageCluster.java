@@ -17,13 +17,17 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** A cluster with small files and a short log, for scripted damage to the replicas of USD. It has no standby. */
+/** A cluster with small files and a short log, for scripted damage to the replicas of USD. By default it has no standby. */
 final class DamageCluster {
     final StartedCluster started;
     final SimulationContext context;
     final List<SimulatedMachine> replicas;
 
     DamageCluster(Map<String, String> overrides) {
+        this(0, overrides);
+    }
+
+    DamageCluster(int standbyNodeCount, Map<String, String> overrides) {
         var settings = new HashMap<>(Map.of(
                 "checkpoint_interval_millis", "1000",
                 "history_segment_bytes", "4096",
@@ -32,7 +36,8 @@ final class DamageCluster {
                 "relay_window_positions", "256",
                 "snapshot_min_lag_bytes", "10000"));
         settings.putAll(overrides);
-        started = new StartedCluster(new Topology(List.of("USD", "EUR"), 2, 1, 0, 0), settings, Link.MAX_MESSAGE_BYTES);
+        started = new StartedCluster(
+                new Topology(List.of("USD", "EUR"), 2, 1, standbyNodeCount, 0), settings, Link.MAX_MESSAGE_BYTES);
         context = started.context;
         replicas = context.findMachines(node -> node.ledgers().contains(0));
     }

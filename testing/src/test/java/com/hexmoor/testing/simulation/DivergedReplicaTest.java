@@ -291,7 +291,7 @@ class DivergedReplicaTest {
         return table.getBalance(table.find(ACCOUNT));
     }
 
-    private static AccountTable getAccountTable(SimulatedMachine machine) {
+    static AccountTable getAccountTable(SimulatedMachine machine) {
         FieldSupport fields = FieldSupport.extraction();
         List<?> hosts = fields.fieldValue("membership.node.hosts", List.class, machine.getRunningProcess());
         return fields.fieldValue("replica.engine.accounts.table", AccountTable.class, hosts.getFirst());

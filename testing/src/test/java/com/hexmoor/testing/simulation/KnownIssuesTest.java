@@ -18,11 +18,14 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Known issues of ordering and execution. Each expected failure is followed by its control, which omits the trigger. */
+/** Known issues of ordering, execution and reads. Each expected failure is followed by its control, which omits the trigger. */
 class KnownIssuesTest {
     private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
@@ -49,6 +52,20 @@ class KnownIssuesTest {
     @ExpectedFailure(COMMIT_PROMISE)
     void dependentTransferCommitsWhileAnotherLedgerIsLost() {
         checkDebitBehindWaitingCredit(0);
+    }
+
+    /** Under either outcome of the waiting transfer, exactly one of the two credits to collector commits. */
+    @Test
+    @ExpectedFailure(COMMIT_PROMISE)
+    void transferFundedByCorrelatedOutcomesCommitsWhileAnotherLedgerIsLost() {
+        long payer = NEW_ACCOUNT + 1;
+        long collector = NEW_ACCOUNT + 2;
+        submitOperation(new AccountOpening("USD", payer, 5, 0));
+        submitOperation(new AccountOpening("USD", collector, 0, 0));
+        submitWaitingCredit(payer, 0);
+        submitOperation(Transfer.of(TransferId.of(3), "USD", payer, collector, 5));
+        submitOperation(Transfer.of(TransferId.of(4), "USD", NEW_ACCOUNT, collector, 5));
+        requireCommit(Transfer.of(TransferId.of(5), "USD", collector, PAYEE, 5));
     }
 
     @Test
@@ -84,6 +101,62 @@ class KnownIssuesTest {
         checkExpiryAfterClockJumps(1);
     }
 
+    @Test
+    @ExpectedFailure("the problems and warnings of all nodes")
+    void statusReportsAHungDisk() {
+        checkFaultIsReported(machine -> machine.setTaskDelayNanos(100_000 * SECOND));
+    }
+
+    @Test
+    void statusReportsAFullDisk() {
+        checkFaultIsReported(
+                machine -> machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (1 << 20)));
+    }
+
+    @Test
+    @ExpectedFailure("the position of a past time")
+    void pastTimeIsResolvedWhileAnotherLedgerIsLost() {
+        checkPastTime(3);
+    }
+
+    @Test
+    void pastTimeIsResolvedWhileAnotherLedgerHasOneReplica() {
+        checkPastTime(2);
+    }
+
+    private void checkFaultIsReported(Consumer<SimulatedMachine> fault) {
+        assertThat(listProblemsAndWarnings()).isEmpty();
+        fault.accept(cluster.getMachine("ledger-usd-0"));
+        requireCommit(payment);
+        scheduler.runFor(300 * SECOND);
+        assertThat(listProblemsAndWarnings())
+                .as("the problems and warnings of all nodes")
+                .isNotEmpty();
+    }
+
+    private List<String> listProblemsAndWarnings() {
+        return cluster.context.getCluster().getMachines().stream()
+                .map(SimulatedMachine::getStatus)
+                .flatMap(status -> Stream.concat(status.problems().stream(), status.warnings().stream()))
+                .toList();
+    }
+
+    /** A read of USD at a time starts with this request. */
+    private void checkPastTime(int stoppedEurReplicaCount) {
+        long timeMillis = cluster.context.getClockCheck().getTrueEpochMillis();
+        var expected = new Reply.Position(cluster.getDecidedPosition());
+        scheduler.runFor(5 * SECOND);
+        requireCommit(payment);
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).stream()
+                .limit(stoppedEurReplicaCount)
+                .forEach(SimulatedMachine::crash);
+
+        var replies = new ArrayList<Reply>();
+        cluster.workload.getAdmin().sendRequestWithRetries(new Request.FindPosition(timeMillis), replies::add);
+        scheduler.runFor(30 * SECOND);
+        assertThat(replies).as("the position of a past time").containsExactly(expected);
+    }
+
     private void checkReadAfterDivergence(String nodeId) {
         new Divergence(cluster.context, cluster.getMachine(nodeId)).alterOpening(cluster.workload, 0);
         cluster.requireFinished(SECOND);
@@ -96,12 +169,18 @@ class KnownIssuesTest {
 
     /** Debits 5 from a USD account whose credit of 5 waits for EUR. */
     private void checkDebitBehindWaitingCredit(long openingBalance) {
+        submitWaitingCredit(PAYER, openingBalance);
+        requireCommit(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5));
+    }
+
+    /** Opens NEW_ACCOUNT with openingBalance, pauses EUR, and credits it with 5 from payer in an FX transfer. */
+    private void submitWaitingCredit(long payer, long openingBalance) {
         submitOperation(new AccountOpening("USD", NEW_ACCOUNT, openingBalance, 0));
         cluster.requireFinished(SECOND);
         cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::pause);
         submitOperation(Transfer.of(
                 TransferId.of(2),
-                new Leg("USD", PAYER, -5),
+                new Leg("USD", payer, -5),
                 new Leg("USD", NEW_ACCOUNT, 5),
                 new Leg("EUR", PAYER, -5),
                 new Leg("EUR", PAYEE, 5)));
@@ -112,8 +191,6 @@ class KnownIssuesTest {
                         .getFirst()
                         .waitingCount())
                 .isOne();
-
-        requireCommit(Transfer.of(TransferId.of(3), "USD", NEW_ACCOUNT, PAYEE, 5));
     }
 
     private void checkExpiryAfterClockJumps(int wrongClockCount) {

@@ -7,6 +7,7 @@ import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +190,22 @@ class ReplicaDamageTest {
                     replica -> assertThat(replica.getDisk().countOpenFiles()).isLessThan(100));
             return !cluster.findEvents(machine, "snapshot_installed").isEmpty();
         });
+    }
+
+    @Test
+    @ExpectedFailure("but this build reads")
+    void journalWithACatalogsContentStopsNoNode() {
+        var cluster = new DamageCluster(Map.of());
+        cluster.commitTransfers("USD", 500);
+        SimulatedMachine machine = cluster.replicas.getFirst();
+        var failures = new ArrayList<String>();
+        machine.setFailureHandler(failure -> failures.add(failure.toString()));
+
+        cluster.restartMachine(machine, disk -> disk.replaceFile(JOURNAL, disk.readFile(CATALOG)));
+        cluster.runFor(10);
+
+        assertThat(failures).isEmpty();
+        cluster.auditCluster();
     }
 
     /** Returns the content of path while an FX transfer waits for EUR. It is then decided and checkpointed, with no later input. */

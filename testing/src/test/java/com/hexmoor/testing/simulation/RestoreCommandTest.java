@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.cli.Main;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -138,6 +139,41 @@ class RestoreCommandTest {
 
         Files.delete(clusterFile);
         assertThat(runRestore(1, "old", "first")).contains("client.toml already exists");
+    }
+
+    @Test
+    @ExpectedFailure("the clusters in the source store")
+    void rehearsalWithoutAnArchiveUrlLeavesTheSourceStoreUnchanged() {
+        Path store = directory.resolve("old");
+        runCommand(
+                0,
+                "first",
+                List.of(
+                        "--from",
+                        store.toUri().toString(),
+                        "--hosts",
+                        directory.resolve("hosts").toString()));
+
+        assertThat(store.toFile().list()).as("the clusters in the source store").containsExactly(OLD_ID.toString());
+    }
+
+    @Test
+    void rehearsalWithAnArchiveUrlLeavesTheSourceStoreUnchanged() throws IOException {
+        runRestore(0, "old", "first");
+
+        assertThat(directory.resolve("old").toFile().list()).containsExactly(OLD_ID.toString());
+    }
+
+    @Test
+    @ExpectedFailure("restored at position")
+    void lostLastTailNeedsConsent() throws IOException {
+        String key = OBJECTS.keySet().stream()
+                .filter(name -> name.startsWith("ledgers/USD/tails/"))
+                .toList()
+                .getLast();
+        Files.delete(getOldPath(key));
+
+        assertThat(runRestore(1, "old", "first")).contains("--accept-data-loss");
     }
 
     private Path getOldPath(String key) {

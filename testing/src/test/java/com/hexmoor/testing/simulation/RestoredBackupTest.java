@@ -3,6 +3,8 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.LogEntry;
 import com.hexmoor.protocol.model.Transfer;
@@ -10,13 +12,17 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoredArchive;
+import com.hexmoor.server.storage.history.HistoryRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -55,7 +61,7 @@ class RestoredBackupTest {
 
     /** With many later transfers the duplicate is in a segment, and with one in a tail. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 400})
+    @ValueSource(ints = {0, 1, 400})
     void duplicateWithAnOldOriginalIsLoadedWithoutTheOldArchive(int laterCount) {
         List<LedgerOperation> transfers = createTransfers(2200);
         commitOperations(old.context, old.started.workload, transfers);
@@ -97,6 +103,51 @@ class RestoredBackupTest {
         assertThat(restoreCluster().getCluster().getArchive().getObjects().keySet())
                 .contains("ledgers/USD/restore/snapshot/manifest");
         assertThat(oldArchive.list("ledgers/USD/snapshots/", "", 10)).hasSize(3);
+    }
+
+    @Test
+    @ExpectedFailure("the restored replicas' positions")
+    void duplicateInAVersion2TailIsLoadedWithoutTheOldArchive() {
+        checkVersion2Tails(1);
+    }
+
+    @Test
+    void duplicateInAVersion2TailIsLoadedWithTheOldArchive() {
+        checkVersion2Tails(0);
+    }
+
+    private void checkVersion2Tails(double oldArchiveFailureProbability) {
+        List<LedgerOperation> transfers = createTransfers(2200);
+        commitOperations(old.context, old.started.workload, transfers);
+        commitOperations(old.context, old.started.workload, transfers.subList(0, 2));
+        commitOperations(old.context, old.started.workload, createTransfers(1));
+        List.copyOf(oldArchive.getObjects().keySet()).stream()
+                .filter(key -> key.startsWith("ledgers/USD/tails/"))
+                .forEach(this::removeIdResults);
+
+        SimulationContext restored = restoreCluster();
+        oldArchive.setFailureProbability(oldArchiveFailureProbability);
+        restored.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+        restored.getScheduler().runFor(20 * SECOND);
+        assertThat(restored.findMachines(node -> node.ledgers().contains(0)))
+                .flatMap(machine -> machine.getStatus().replicas())
+                .map(replica -> replica.position())
+                .as("the restored replicas' positions")
+                .containsOnly(old.started.getDecidedPosition());
+    }
+
+    /** Rewrites the tail at key as format version 2 has it. */
+    private void removeIdResults(String key) {
+        ByteReader records = Objects.requireNonNull(ChecksummedObjects.read(oldArchive, key));
+        var record = new HistoryRecord();
+        var out = new ByteWriter();
+        for (int offset = records.getOffset(); offset < records.getArray().length; ) {
+            offset = record.parse(records.getArray(), offset);
+            if (!record.isIdResult()) {
+                record.encode(out);
+            }
+        }
+        ChecksummedObjects.write(oldArchive, key, out);
     }
 
     private List<LedgerOperation> createTransfers(int transferCount) {

@@ -3,14 +3,19 @@ package com.hexmoor.server.storage.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SipHash;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +94,71 @@ class Version2IdsTest {
         long[] expected = LongStream.rangeClosed(1, count).toArray();
         assertThat(Arrays.mismatch(entries.keys, expected)).isEqualTo(-1);
         assertThat(Arrays.mismatch(entries.values, expected)).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedFailure("the position of a stored id")
+    void aPageOfAnEquallyLargeRunHidesNoId() {
+        checkMisplacedPage(100);
+    }
+
+    @Test
+    void aPageOfALargerRunHidesNoId() {
+        checkMisplacedPage(101);
+    }
+
+    @Test
+    @ExpectedFailure("the bytes of one check's collisions")
+    void manyCollidingIdsStayWithinTheMemoryBudget() {
+        checkCollisionMemory(8000);
+    }
+
+    @Test
+    void fewCollidingIdsStayWithinTheMemoryBudget() {
+        checkCollisionMemory(100);
+    }
+
+    /** Overwrites a run of 100 ids, which is one page, with a run of otherIdCount other ids. */
+    private void checkMisplacedPage(int otherIdCount) {
+        Supplier<IdKey> keys = () -> createKeyWithHash(random.nextLong());
+        IdIndexFixture fixture =
+                openVersion2Index(Stream.generate(keys).limit(100).toList(), List.of());
+        IdIndexFixture other =
+                openVersion2Index(Stream.generate(keys).limit(otherIdCount).toList(), List.of());
+        String path = fixture.listFiles(".run").getFirst();
+        assertThat(fixture.lookUp(fixture.log.getFirst())).isOne();
+        fixture.harness.restartAfterCrash();
+        fixture.harness.getDisk().replaceFile(path, other.harness.getDisk().readFile(path));
+
+        try {
+            fixture.openIndex(fixture.confirmed);
+        } catch (CorruptDataException detected) {
+            assertThat(detected).hasMessageContaining(".run");
+            return;
+        }
+        assertThat(fixture.lookUp(fixture.log.getFirst()))
+                .as("the position of a stored id")
+                .isOne();
+    }
+
+    /** With a heap of 4 MiB, lookups may use 64 KiB in addition to the index's 32 KiB. */
+    private void checkCollisionMemory(int idCount) {
+        IdIndexFixture fixture = openVersion2Index(
+                Stream.generate(() -> createKeyWithHash(42)).limit(idCount).toList(), List.of());
+        fixture.harness.getCluster().getMachines().forEach(machine -> machine.setMemoryBytes(4 << 20));
+        fixture.restartAfterPowerLoss();
+        fixture.areRecordsAvailable = false;
+        fixture.submit(fixture.log.getFirst());
+        FieldSupport fields = FieldSupport.extraction();
+        Object check =
+                fields.fieldValue("checks.added", List.class, fixture.index).getFirst();
+        fixture.harness.runFor(Scheduler.SECOND);
+
+        List<?> collisions = fields.fieldValue("collisions", List.class, check);
+        assertThat(collisions).hasSize(1);
+        assertThat(((CollidingIds) collisions.getFirst()).estimateHeapBytes())
+                .as("the bytes of one check's collisions")
+                .isLessThanOrEqualTo(96 << 10);
     }
 
     private IdKey createKeyWithHash(long hash) {
