@@ -1,0 +1,42 @@
+# Open leads
+
+Models found these by reading the code, mostly in independent tests. None has been reproduced or has a test, and a later change may have ended some.
+Bugs that a test shows are in the [known issues](../README.md#known-issues).
+
+## Possible loss or wrong answer
+
+| Where | Lead |
+|---|---|
+| `SnapshotBase` | `base` names no ledger. Another ledger's file could make a replica skip segments, or delete an unarchived one. |
+| `CopyConfirmation` | A copy of a copy of a diverged replica is confirmed by that replica, and then confirms the first copy. |
+| `LedgerMonitor` | With two copies against two, or two of four diverged differently, none rebuilds. |
+| History | An unsealed segment that is rolled back under a running node could hide an outcome from a corrected balance read. |
+| `ReplicaDirectory` | If a newer generation's marker is lost and an older one remains, the newer files are deleted, as on a rolled-back disk. |
+| Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
+| `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
+| A change of `archive_url` | Files that are archived and deleted locally between the copy and the restart may never reach the new store. |
+| `GroupClock` | A leader that was over 2 ms from both peers follows one's drift, and in the end its jump, once the other is down. With one clock behind and one sequencer down, delayed samples could also hold the time back. |
+| `Membership` | The previous release did not store a layout that it took from a newer file, so such a node starts from an older layout after the upgrade. |
+| `StatusClient` | It takes the first answer, which an isolated gateway gives soonest, and would then report no leader and lost majorities. |
+| `AccountFile` | Above 65,536 rows, the conflict that an import reports may not be the first in the file. |
+
+## Possible crash or hang
+
+| Where | Lead |
+|---|---|
+| [Admission with a lost ledger](waiting-work-admission.md) | A pipeline of transfers that each spend the previous credit can pass the probe, and a chain from a stall's first 200 ms has no limit. Either could pause a node. |
+| `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. A check also waits if its account's undecided amounts sum to 2^63 or more. |
+| `BatchFeed` | A sequencer whose read hangs still sends heartbeats, so its relay may stay on it and stall the zone. |
+| `SegmentRepair` | While one peer is down, the other's empty answer is not requested again, even if it came from a failed read. |
+| `LogRetention` | A restarted sequencer keeps every segment of a lost ledger. Two such ledgers in turn might fill `log_index_bytes`. |
+| `BalanceReader` | One ledger's stalled reads can take a node's whole limit, so that another ledger's large read is cancelled repeatedly. |
+| `ReplicaQueries` | An old query to a named node that waits for a lost ledger blocks all account pages from checkpoints. |
+| Ids of format version 2 | Those of the open partitions are never sealed, so their old retries may be sequenced and stall in an archive outage. |
+| `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
+| Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
+| `HttpConnection` | A revoked token's HTTP connections stay open and keep their principal's slots. A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
+
+## Not tried on real processes
+
+- Faults: power loss, clock jumps, packet delay, and pages that vanish after a failed fsync.
+- Deployment: systemd, Amazon S3, a real file above 5 GB, and a restore over a slow link.
