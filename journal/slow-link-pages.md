@@ -12,9 +12,9 @@ Only a complete frame counted as a sign of life, and a page takes longer than `f
 
 ## Fix
 
-Any received bytes now count. A probe's reply also waits behind the page, which makes another gateway seem faster, so the client does not move for speed while a frame is arriving.
+Any received bytes now count. A probe's reply also waits behind the page, which makes another gateway seem faster, so a query that has been restarted once prevents a move for speed while a frame is arriving.
 
-A very slow uplink was not tested: a gateway sends nothing while it reads a large frame.
+The first fix prevented every such move. A model's independent test of it found that a client then stayed on a gateway whose own link had dropped to 1 Mbit/s, and that every page timed out.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None measured.
 
 ## Test
 
-`ClientSessionTest.gatewayThatSendsPartOfAFrameIsNotSilent`.
+`ClientSessionTest.slowFrameCausesOneMoveAndIsNotSilence`.

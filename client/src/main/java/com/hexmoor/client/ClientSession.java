@@ -186,6 +186,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         return calls.getRequests().stream().allMatch(PendingRequest::isIdempotent);
     }
 
+    @Override
+    public boolean hasRestartedQuery() {
+        return calls.hasRestartedQuery();
+    }
+
     /** An outcome holds for every attempt, but an error says nothing about the attempt on the current connection. */
     @Override
     public void onDrainedResults(ByteReader body) {

@@ -30,6 +30,8 @@ final class GatewayConnector implements GatewayConnection.Owner {
     /** With no other gateway to use, a new connection helps only if the old one was silently dropped. */
     private static final int SOLE_GATEWAY_TIMEOUT_FACTOR = 10;
 
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
     private final GatewayTransport transport;
     private final Hello hello;
     private final GatewaySelector selector;
@@ -44,6 +46,9 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     /** The connection before a move. Its outcomes arrive sooner than those of the resent operations, and as no duplicates. */
     private @Nullable GatewayConnection draining;
+
+    /** The connections left for silence since the last answer to a call. Each doubles the timeout, for a slow uplink. */
+    private int silentConnectionCount;
 
     private int drainTicks;
     private Refusal latestFailure =
@@ -66,6 +71,9 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
         /** Returns whether every unanswered call may be sent again. */
         boolean canResendCalls();
+
+        /** Returns whether a query in flight has already been abandoned on another connection. */
+        boolean hasRestartedQuery();
 
         void onDisconnected();
 
@@ -153,7 +161,8 @@ final class GatewayConnector implements GatewayConnection.Owner {
             int silentTicks = current.getSilentTicks();
             if (silentTicks == PING_TICKS) {
                 current.sendPing();
-            } else if (silentTicks >= failoverTicks) {
+            } else if ((silentTicks >> silentConnectionCount) >= failoverTicks) {
+                silentConnectionCount = Math.min(silentConnectionCount + 1, MAX_TIMEOUT_DOUBLINGS);
                 disconnect("no answer for " + silentTicks * TICK_MILLIS + " ms");
             }
         }
@@ -215,6 +224,9 @@ final class GatewayConnector implements GatewayConnection.Owner {
     @Override
     public void onFrame(GatewayConnection connection, int type, ByteReader body) {
         if (connection.equals(current)) {
+            if (type == FrameType.RESULTS || type == FrameType.REPLY) {
+                silentConnectionCount = 0;
+            }
             handler.onFrame(type, body);
         } else if (connection.equals(draining) && type == FrameType.RESULTS) {
             handler.onDrainedResults(body);
@@ -238,7 +250,8 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     /** Like a failover, this resends every unanswered call in order before any new one. */
     private void moveTo(GatewayConnection replacement) {
-        if (!handler.canResendCalls() || (current != null && current.isReceivingFrame())) {
+        if (!handler.canResendCalls()
+                || (current != null && current.isReceivingFrame() && handler.hasRestartedQuery())) {
             replacement.close();
             return;
         }

@@ -302,19 +302,43 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
-    void gatewayThatSendsPartOfAFrameIsNotSilent() {
-        timeoutMillis = 10_000;
-        FakeGateways.Link first = connect(2, true);
+    void slowFrameCausesOneMoveAndIsNotSilence() {
+        timeoutMillis = 60_000;
+        connect(2, true);
         CompletableFuture<Reply> page = sendRequest(new Request.ReadLog(1, 100_000));
-        for (int elapsed = 0; elapsed < 3000; elapsed += 50) {
-            first.listener.onBytesReceived();
+        for (int elapsed = 0; elapsed < 30_000; elapsed += 50) {
+            for (FakeGateways.Link link : List.copyOf(gateways.links)) {
+                if (!link.isWelcomed) {
+                    link.sendWelcome();
+                } else if (link.requests.isEmpty()) {
+                    link.answerControlFrames();
+                } else {
+                    link.listener.onBytesReceived();
+                }
+            }
             advanceTime(50, false);
-            answerLinks(0);
         }
 
-        assertThat(first.isClosed).isFalse();
-        assertThat(gateways.links).filteredOn(link -> !link.requests.isEmpty()).containsExactly(first);
+        assertThat(gateways.links).filteredOn(link -> !link.requests.isEmpty()).hasSize(2);
         assertThat(page).isNotDone();
+    }
+
+    @Test
+    void uploadThatOutlastsTheFailoverTimeoutArrives() {
+        timeoutMillis = 10_000;
+        connect(2, true);
+        submit(1);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            FakeGateways.Link link = findCurrentLink();
+            while (!link.isClosed) {
+                advanceTime(GatewayConnector.TICK_MILLIS, false);
+            }
+            gateways.getLastLink().sendWelcome();
+        }
+        advanceTime(2500, false);
+        findCurrentLink().sendCommit(1);
+
+        assertThat(results).containsExactly(entry(1L, ResultCode.COMMITTED));
     }
 
     @Test
