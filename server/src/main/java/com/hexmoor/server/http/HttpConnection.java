@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final long TICK_SECONDS = 10;
+    private static final long LINGER_SECONDS = 5;
     private static final int IDLE_TIMEOUT_TICKS = 12;
     private static final int BODY_TIMEOUT_TICKS = 3;
 
@@ -72,6 +74,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean closesAfterBody;
 
     private boolean isDraining;
+    private boolean isLingering;
+    private boolean hasDroppedMessages;
     private boolean isInputEnded;
     private boolean isBodyDropped;
     private boolean isConsumingInput;
@@ -110,6 +114,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (isInputEnded) {
+            hasDroppedMessages = true;
             ReferenceCountUtil.release(message);
         } else {
             input.add((HttpObject) message);
@@ -164,7 +169,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         limitInput();
         if (isInputEnded && input.isEmpty()) {
             if (state == State.IDLE) {
-                channel.close();
+                closeAfterOutput();
             } else {
                 getExchange()
                         .failBody(
@@ -182,6 +187,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         updateAutoRead();
     }
 
+    /** A client that pipelines may still be sending, so its input is discarded until it closes or the time is over. */
+    private void closeAfterOutput() {
+        if (!hasDroppedMessages || !(channel instanceof DuplexChannel socket) || socket.isInputShutdown()) {
+            channel.close();
+        } else if (!isLingering) {
+            isLingering = true;
+            socket.shutdownOutput();
+            Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+            channel.closeFuture().addListener(_ -> timeout.cancel(false));
+        }
+    }
+
     private boolean canConsumeInput() {
         return isBodyConsumed
                 ? state == State.IDLE && !closesAfterBody
@@ -194,7 +211,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void updateAutoRead() {
-        channel.config().setAutoRead(input.isEmpty() && !isReadPaused && !isInputEnded);
+        channel.config().setAutoRead(isLingering || (input.isEmpty() && !isReadPaused && !isInputEnded));
     }
 
     /** Drops the pipelined requests if the input exceeds the budget, and then the current body if it still does. */
@@ -202,6 +219,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean isBodyReserved = exchange != null && exchange.isBodyReserved();
         if (!input.tryReserveMemory(isBodyReserved)) {
             isInputEnded = true;
+            hasDroppedMessages = true;
             input.removeLaterRequests();
             if (!input.tryReserveMemory(isBodyReserved)) {
                 isBodyDropped = true;
@@ -213,6 +231,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Ignores all further input, so that the connection closes after the current response. */
     private void dropInput() {
         isInputEnded = true;
+        hasDroppedMessages |= !input.isEmpty();
         input.clear();
     }
 

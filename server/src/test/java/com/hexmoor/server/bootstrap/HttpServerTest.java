@@ -96,6 +96,19 @@ class HttpServerTest {
     }
 
     @Test
+    void droppedRequestsDoNotResetTheConnection() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String nextHead = formatHead(TestNodes.VALID_TOKEN, "Content-Length: 4000000");
+        try (Socket socket = sendText(TestNodes.GATEWAY, HEALTH_REQUEST + nextHead)) {
+            // More than the socket buffers hold, so a reset fails this write.
+            socket.setSendBufferSize(64 << 10);
+            socket.getOutputStream().write(new byte[4_000_000]);
+
+            assertThat(listStatusCodes(readText(socket))).containsExactly("200");
+        }
+    }
+
+    @Test
     void refusesMalformedAndAnnouncedOversizedRequests() throws Exception {
         nodes.start(TestNodes.GATEWAY);
 

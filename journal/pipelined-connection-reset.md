@@ -1,0 +1,23 @@
+# Closing a pipelined HTTP connection destroyed its last response
+
+Found by a model's independent test of the clients' fixes.
+
+## Symptom
+
+After SIGTERM, a client with a second request in flight got 130,891 of 186,014 bytes of a committed response, and then a reset.
+
+## Cause
+
+Closing a socket with unread input makes the kernel discard its unsent output.
+
+## Fix
+
+A connection that has dropped input shuts down only its output, and discards input until the client closes, or for 5 s.
+
+## Cost
+
+Such a connection keeps its slot for up to 5 s.
+
+## Test
+
+`HttpServerTest.droppedRequestsDoNotResetTheConnection`.
