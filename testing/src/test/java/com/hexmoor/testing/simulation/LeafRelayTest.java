@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -112,7 +114,16 @@ class LeafRelayTest {
 
     @Test
     void readsAcrossLeavesAgreeOnAPositionWhileTheLogAdvances() {
-        var cluster = startWithTwoLeaves();
+        // One run's count varies from 7 to 31 with the order of its events.
+        assertThat(LongStream.rangeClosed(1, 20)
+                        .mapToDouble(LeafRelayTest::countReadHedges)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(21);
+    }
+
+    private static double countReadHedges(long seed) {
+        var cluster = startWithTwoLeaves(seed);
         // The two parts of a read reach their leaves several batches apart.
         for (String leaf : List.of("relay-6", "relay-7", "relay-8")) {
             cluster.context
@@ -132,8 +143,7 @@ class LeafRelayTest {
             cluster.context.getScheduler().runFor(MILLISECOND / 2);
         }
         assertThat(replies).hasSize(100).allMatch(Reply.Balances.class::isInstance);
-        assertThat(sumMetric(cluster, "gateway-0", "hexmoor_gateway_read_hedges_total"))
-                .isLessThan(30);
+        return sumMetric(cluster, "gateway-0", "hexmoor_gateway_read_hedges_total");
     }
 
     /** Until a substitute reports its new ledger, the gateway's copies for it lack that ledger's records. */
@@ -159,7 +169,11 @@ class LeafRelayTest {
     }
 
     private static StartedCluster startWithTwoLeaves() {
-        var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0"));
+        return startWithTwoLeaves(1);
+    }
+
+    private static StartedCluster startWithTwoLeaves(long seed) {
+        var cluster = new StartedCluster(2, Map.of("relay_direct_nodes", "0"), Link.MAX_MESSAGE_BYTES, seed);
         // A node that started before its preferred leaf returns to it when its link closes.
         for (SimulatedMachine host :
                 cluster.context.findMachines(node -> node.role().hostsReplicas())) {

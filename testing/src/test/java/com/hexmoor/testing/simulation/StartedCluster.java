@@ -33,13 +33,21 @@ final class StartedCluster {
     }
 
     StartedCluster(int leafRelaysPerZone, Map<String, String> settings, int maxMessageBytes) {
-        this(new Topology(LEDGERS, 2, 1, 0, leafRelaysPerZone), settings, maxMessageBytes);
+        this(leafRelaysPerZone, settings, maxMessageBytes, 1);
     }
 
     /** The ledgers of topology must start with USD and EUR. */
     StartedCluster(Topology topology, Map<String, String> settings, int maxMessageBytes) {
+        this(topology, settings, maxMessageBytes, 1);
+    }
+
+    StartedCluster(int leafRelaysPerZone, Map<String, String> settings, int maxMessageBytes, long seed) {
+        this(new Topology(LEDGERS, 2, 1, 0, leafRelaysPerZone), settings, maxMessageBytes, seed);
+    }
+
+    private StartedCluster(Topology topology, Map<String, String> settings, int maxMessageBytes, long seed) {
         var cluster = new SimulatedCluster(
-                1,
+                seed,
                 topology.createCluster(
                         new UUID(0, 1), TokenSecrets.hashSecret(ClusterGenerator.ADMIN_TOKEN), new Settings(settings)));
         cluster.getNetwork().setMaxMessageBytes(maxMessageBytes);
