@@ -9,8 +9,9 @@ none of those changes. No released fixture, formal model or CI script changed.
 |---|---|---|
 | `LayoutHeapTest`, the small move | A fixed wait extended its deadline from 60 s to 123 s. | 60 s |
 | `PublishedLog` | It looped on a valid empty batch, and its correction accepted any checksum there. | All batch ends at one position must be equal. |
+| `RestoredBackupTest` | It lost its case with no later transfer. | The case is back. |
 
-The product passes both.
+The product passes all three.
 
 ## Accepted
 
@@ -27,9 +28,12 @@ The product passes both.
 | `RestoreTest.idRunsAboveTheObjectLimitAreRestored` | With the old limit of 20,000 bytes the restore is correct, but the largest run has 19,456. The lower limit splits runs again. |
 | `LayoutHeapTest`, the large move | It could not both finish and fit. The budget assertion is unchanged. |
 | `ArchivedSnapshotTest` | With the old workload, a restore skipped even an intact newest snapshot, so the test could not fail. |
-| `RestoredBackupTest` | It gained an assertion. Its dropped setting and its case with no later transfer passed when run again. |
+| `RestoredBackupTest` | It dropped `id_interval_limit`, and also passes with it. |
 | `LostLedgerBacklogTest` | The lost ledger got more heap, because it otherwise admits only 7,840 of the 8,000 transfers. Refusing the rest is allowed, and the healthy ledgers' limits are unchanged. With the old heap, all assertions but the counts pass. |
 | `AccountFileTest`, `CongestionFaults` | Short rows are now refused, and scripted debits need funded accounts. |
+| `RestoreTest.positionIsNotAfterTheSequencersLastUpload` | The state now has several objects, so it rolls back all of them. Same assertion. |
+| `LeafRelayTest`, read hedges | Seed 1 reached 30 and had to stay below it. In the author's runs of 30 seeds, `d98f370` also missed that limit once, and the means were 16.3 then and 15.9 now. A mean below 21 over 20 seeds detects a smaller general increase, but bounds no single run. |
+| `ClientSessionTest.slowFrameCausesOneMoveAndIsNotSilence` | Its predecessor required the client to stay on a degraded gateway. It requires exactly one move, over ten times as long. |
 | `SimulationTest` | No earlier regression seed draws the new file faults or random congestion. New messages still change their schedules. |
 
 ## Replaced reproducers
@@ -46,6 +50,6 @@ checkpoint checksum, which `d98f370` lacks, so the originals ran there.
 
 ## New tests
 
-By reading, each can fail; the review did not remove the fixes to see that. Eight classes have new tests with wall-clock timeouts. They passed
+By reading, each can fail; the review did not remove the fixes to see that. Eight classes with new wall-clock timeouts passed
 on one core of a loaded machine, and `HexmoorClientTest` passed 40 repetitions. Its `errorFromAListenerStopsNoOtherDeadline` has the smallest
 margin: a pause of 1 s before a send would fail it.
