@@ -98,7 +98,11 @@ final class Backfill {
         Disk disk = store.directory.disk;
         return () -> {
             var directory = new HistoryDirectory(disk, historyDirectory);
-            new SnapshotBase(SnapshotBase.readFiles(directory::openIfPresent).omitted(), range).writeFiles(directory);
+            new SnapshotBase(
+                            SnapshotBase.readFiles(directory.owner, directory::openIfPresent)
+                                    .omitted(),
+                            range)
+                    .writeFiles(directory);
             for (String name : store.directory.listNames()) {
                 if (HistoryFormat.parseNumber(name) < segmentCount) {
                     linkIfAbsent(disk, store.directory.getPath(name), historyDirectory + "/" + name);

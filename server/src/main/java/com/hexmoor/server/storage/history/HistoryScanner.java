@@ -127,6 +127,7 @@ public final class HistoryScanner {
         long number = store.catalog.findFirst(0, sealed.segmentCount(), range -> range.lastTimeMillis() > timeMillis);
         SegmentRange range = number < sealed.segmentCount() ? readSegmentRange(number) : null;
         long found = range == null ? sealed.lastPosition() : range.afterPosition();
+        requireSegmentStart(number, found);
         for (long high = range == null ? endMark.position() : range.lastPosition(); found < high; ) {
             long middle = (found + high + 1) >>> 1;
             if (seekPosition(middle) && record.timeMillis <= timeMillis) {
@@ -145,7 +146,11 @@ public final class HistoryScanner {
 
     /** Returns the sealed segment with the first record at or after position, which must not exceed the sealed one. */
     public SegmentRange findSealedSegment(long position) {
-        return readSegmentRange(store.findSegment(position));
+        SegmentRange range = readSegmentRange(store.findSegment(position));
+        if (position <= range.afterPosition() || position > range.lastPosition()) {
+            throw new HistoryUnavailableException("the catalog gives range=" + range + " for position=" + position);
+        }
+        return range;
     }
 
     public SegmentRange readSegmentRange(long segmentNumber) {
@@ -218,6 +223,15 @@ public final class HistoryScanner {
         var verifier = new BlockReader();
         for (long position = sealed.lastPosition() + 1; loadBlock(verifier, position); ) {
             position = verifier.block.getLastPosition() + 1;
+        }
+    }
+
+    /** A lost catalog entry can be read again from another ledger's footer, which misdirects a search to its neighbor. */
+    private void requireSegmentStart(long number, long afterPosition) {
+        long expectedPosition = number == 0 ? 0 : readSegmentRange(number - 1).lastPosition();
+        if (afterPosition != expectedPosition) {
+            throw new HistoryUnavailableException("segment=%d of the catalog follows position=%d, expected=%d"
+                    .formatted(number, afterPosition, expectedPosition));
         }
     }
 

@@ -33,7 +33,7 @@ public final class HistoryVerifier {
         try (DiskFile file = openFile.apply(HistoryJournal.FILE_NAME)) {
             journal = new JournalState(file, directory + "/" + HistoryJournal.FILE_NAME, owner, checkpointPosition);
         }
-        omitted = SnapshotBase.readFiles(this::openIfPresent).omitted();
+        omitted = SnapshotBase.readFiles(owner, this::openIfPresent).omitted();
     }
 
     /** Checks the footers of the sealed segments that are not deleted, which takes time in proportion to their number. */

@@ -1,11 +1,14 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +19,59 @@ final class SegmentCatalog {
     static final String FILE_NAME = "catalog";
 
     private static final int ENTRY_BYTES = ChecksummedBlock.HEADER_BYTES + SegmentRange.ENCODED_BYTES;
+    private static final long VERSION_2_SALT = 0;
 
     private final HistoryDirectory directory;
     private final LongFunction<SegmentRange> readFooterRange;
 
+    /** Combined with the offset in each entry's checksum, so that another ledger's entry is invalid. */
+    private final long ownerSalt;
+
     SegmentCatalog(HistoryDirectory directory, LongFunction<SegmentRange> readFooterRange) {
         this.directory = directory;
         this.readFooterRange = readFooterRange;
+        var checksum = new CRC32C();
+        checksum.update(directory.owner.root().getBytes(StandardCharsets.UTF_8));
+        ownerSalt = checksum.getValue();
     }
 
     void addRange(SegmentRange range) {
         try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
             var entry = new ByteWriter();
             range.encode(entry);
-            HistoryFormat.writeBlock(catalog.file, range.number() * ENTRY_BYTES, entry);
+            long fileOffset = range.number() * ENTRY_BYTES;
+            catalog.file.write(fileOffset, HistoryFormat.encodeBlock(fileOffset ^ ownerSalt, entry), 0, ENTRY_BYTES);
         } catch (UncheckedIOException unwritable) {
             // A write into part of an unreadable page fails. The entry is then read from its footer.
+        }
+    }
+
+    /**
+     * Rewrites the entries of data format version 2, which name no ledger, as far back as they form a contiguous chain to
+     * lastPosition, the end of the segmentCount full segments. Any other stays invalid.
+     */
+    void convertVersion2Entries(long segmentCount, long lastPosition) {
+        try (SharedFile catalog = directory.openIfPresent(FILE_NAME)) {
+            long expectedPosition = lastPosition;
+            for (long number = segmentCount - 1; catalog != null && number >= 0; number--) {
+                SegmentRange range = findEntry(catalog, number, VERSION_2_SALT);
+                if (range == null || range.lastPosition() != expectedPosition) {
+                    return;
+                }
+                addRange(range);
+                expectedPosition = range.afterPosition();
+            }
+        }
+    }
+
+    /** Throws {@link CorruptDataException} if a valid entry contradicts the end of omitted, which must not be empty. */
+    void verifyOmittedPrefix(SegmentPrefix omitted) {
+        try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
+            SegmentRange last = findEntry(catalog, omitted.segmentCount() - 1);
+            if (last != null && last.lastPosition() != omitted.lastPosition()) {
+                throw new CorruptDataException("the snapshot base=%s contradicts the catalog=%s, which has range=%s"
+                        .formatted(omitted, catalog.path, last));
+            }
         }
     }
 
@@ -92,9 +132,18 @@ final class SegmentCatalog {
         return range;
     }
 
-    private static @Nullable SegmentRange findEntry(SharedFile catalog, long number) {
+    private @Nullable SegmentRange findEntry(SharedFile catalog, long number) {
+        return findEntry(catalog, number, ownerSalt);
+    }
+
+    private static @Nullable SegmentRange findEntry(SharedFile catalog, long number, long salt) {
+        long fileOffset = number * ENTRY_BYTES;
+        var entry = new byte[ENTRY_BYTES];
         try {
-            return SegmentRange.decode(HistoryFormat.readBlock(catalog.file, catalog.path, number * ENTRY_BYTES));
+            ChecksummedBlock.readFully(catalog.file, catalog.path, fileOffset, entry, ENTRY_BYTES);
+            ChecksummedBlock.verify(entry, 0, ENTRY_BYTES, catalog.path, fileOffset ^ salt);
+            return SegmentRange.decode(
+                    new ByteReader().wrap(entry, ChecksummedBlock.HEADER_BYTES, SegmentRange.ENCODED_BYTES));
         } catch (CorruptDataException invalidEntry) {
             return null;
         }

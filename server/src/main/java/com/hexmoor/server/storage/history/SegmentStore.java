@@ -88,7 +88,11 @@ final class SegmentStore {
 
     /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
     void restoreState(JournalState state) {
-        SnapshotBase base = SnapshotBase.readFiles(directory::openIfPresent);
+        SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
+        catalog.convertVersion2Entries(state.activeNumber, state.activeAfterPosition);
+        if (base.omitted().segmentCount() > state.deleted.segmentCount()) {
+            catalog.verifyOmittedPrefix(base.omitted());
+        }
         sealed = state.sealed.selectLonger(base.omitted());
         archived = state.archived.selectLonger(base.omitted());
         deleted = state.deleted.selectLonger(base.omitted());
@@ -234,8 +238,7 @@ final class SegmentStore {
      */
     synchronized void openSnapshotFiles(SegmentPrefix omitted, long durableCount, List<SnapshotFile> files) {
         DiskFile base = directory.createUnnamed().file;
-        var encoded = new ByteWriter();
-        omitted.encode(encoded);
+        ByteWriter encoded = SnapshotBase.encodePrefix(directory.owner, omitted);
         files.add(
                 new SnapshotFile(SnapshotBase.BASE_FILE_NAME, base, HistoryFormat.writeBlock(base, 0, encoded), false));
         files.add(openOptionalFile(SegmentCatalog.FILE_NAME));

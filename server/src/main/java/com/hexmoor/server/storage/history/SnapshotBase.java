@@ -3,6 +3,7 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.FileOwner;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -11,28 +12,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a history that began as a snapshot lacks: the omitted segments, and the range of its {@link Backfill}. The file
  * {@value #BASE_FILE_NAME} starts with the first, and {@value #BACKFILL_FILE_NAME} with the second. During a backfill,
- * each has the other's content as a second block, so that the loss of either changes nothing.
+ * each has the other's content as a second block, so that the loss of either changes nothing. Each block ends with
+ * its owner.
  */
 record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
     static final String BASE_FILE_NAME = "base";
     static final String BACKFILL_FILE_NAME = "backfill";
 
     /** openFile returns null for an absent file. Without both files, the result is empty. */
-    static SnapshotBase readFiles(Function<String, @Nullable SharedFile> openFile) {
+    static SnapshotBase readFiles(FileOwner owner, Function<String, @Nullable SharedFile> openFile) {
         List<ByteReader> base = readBlocks(openFile.apply(BASE_FILE_NAME));
         List<ByteReader> backfill = readBlocks(openFile.apply(BACKFILL_FILE_NAME));
         return new SnapshotBase(
-                decodeCopies(base, backfill, SegmentPrefix::decode, SegmentPrefix.EMPTY),
-                decodeCopies(backfill, base, BackfillRange::decode, BackfillRange.EMPTY));
+                decodeCopies(owner, base, backfill, SegmentPrefix::decode, SegmentPrefix.EMPTY),
+                decodeCopies(owner, backfill, base, BackfillRange::decode, BackfillRange.EMPTY));
     }
 
     /** Writes and syncs both files, in a generation that is not yet committed. */
     void writeFiles(HistoryDirectory directory) {
-        var encodedPrefix = new ByteWriter();
-        omitted.encode(encodedPrefix);
-        ByteWriter encodedRange = backfillRange.encode(new ByteWriter());
+        ByteWriter encodedPrefix = encodePrefix(directory.owner, omitted);
+        ByteWriter encodedRange = backfillRange.encode(new ByteWriter()).writeString(directory.owner.root());
         writeFile(directory, BASE_FILE_NAME, encodedPrefix, encodedRange);
         writeFile(directory, BACKFILL_FILE_NAME, encodedRange, encodedPrefix);
+    }
+
+    static ByteWriter encodePrefix(FileOwner owner, SegmentPrefix omitted) {
+        var encoded = new ByteWriter();
+        omitted.encode(encoded);
+        return encoded.writeString(owner.root());
     }
 
     private static void writeFile(HistoryDirectory directory, String name, ByteWriter first, ByteWriter second) {
@@ -55,11 +62,25 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
         }
     }
 
+    private static <T> T decodeBlock(FileOwner owner, ByteReader block, Function<ByteReader, T> decoder) {
+        T value = decoder.apply(block);
+        // The blocks of earlier releases name no owner.
+        if (block.hasRemaining() && !block.readString().equals(owner.root())) {
+            throw new CorruptDataException(
+                    "the history file base or backfill of " + owner.root() + " belongs to another ledger");
+        }
+        return value;
+    }
+
     private static <T> T decodeCopies(
-            List<ByteReader> ownBlocks, List<ByteReader> otherBlocks, Function<ByteReader, T> decoder, T emptyValue) {
+            FileOwner owner,
+            List<ByteReader> ownBlocks,
+            List<ByteReader> otherBlocks,
+            Function<ByteReader, T> decoder,
+            T emptyValue) {
         List<T> values = Stream.concat(
                         ownBlocks.stream().limit(1), otherBlocks.stream().skip(1))
-                .map(decoder)
+                .map(block -> decodeBlock(owner, block, decoder))
                 .distinct()
                 .toList();
         if (values.size() > 1) {
