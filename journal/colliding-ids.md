@@ -27,7 +27,7 @@ for each colliding id of version 2, is still outside the budget. A random key fo
 **Measured.** On a local cluster of the previous release, such ids stopped a ledger with 32,771 undecided operations. After a restart of each replica on this build,
 five consecutive probes committed within 6 s, 20,000 retries of the stored ids moved no money, and `verify` passed. This was one run.
 
-**Cost.** Data format version 3. A node of the previous release stops with a version error if it copies a snapshot from an upgraded sibling. Each operation
+**Cost.** Data format version 3. A node of the previous release [gets no snapshot](snapshot-for-the-previous-release.md) from an upgraded sibling. Each operation
 costs two SipHash calls, one of them in the background. `docs/ids.md` lists the lasting effects on an upgraded ledger.
 
 **Tests.** `SipHashTest`, `Version2IdsTest`, and `FormatVersionTest` for the released files.

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty or outdated replica that copies its siblings' files.  */
 class SnapshotTest {
+    private static final int GREETING_TYPE = 120;
+    private static final int NEWEST_PROTOCOL_OFFSET = 2;
     private static final Map<String, String> SETTINGS = Map.of(
             "snapshot_min_lag_bytes",
             "10000",
@@ -77,6 +79,26 @@ class SnapshotTest {
         restartWithEmptyDisk();
         requireReady();
 
+        requireOnlyCopyComplete();
+    }
+
+    /** A node of that version cannot read the id files, and stops if it receives them. */
+    @Test
+    void replicaOfProtocolVersion2GetsNoSnapshotAndExecutesTheHistory() {
+        commitTransfers(30);
+        for (String id : List.of("ledger-usd-1", "ledger-usd-2")) {
+            cluster.getMachine(id).getRunningProcess().setMessageInterceptor(message -> {
+                if (message.getArray()[message.getOffset()] == GREETING_TYPE) {
+                    message.getArray()[message.getOffset() + NEWEST_PROTOCOL_OFFSET] = 2;
+                }
+            });
+        }
+
+        restartWithEmptyDisk();
+        requireReady();
+
+        assertThat(rangeCount).isZero();
+        assertThat(readMetric(machine, "replica_decided_total")).isPositive();
         requireOnlyCopyComplete();
     }
 
