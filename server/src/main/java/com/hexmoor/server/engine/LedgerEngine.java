@@ -23,6 +23,7 @@ import com.hexmoor.server.graph.Decision;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.GraphCodec;
 import com.hexmoor.server.graph.Scheduling;
+import com.hexmoor.server.graph.StalledAccounts;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
@@ -38,6 +39,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class LedgerEngine {
     private final DependencyGraph graph;
     private final ChainPublisher publisher;
     private final AccountCaptures captures;
+    private final StalledAccounts stalledAccounts;
     private final WaitPredictor predictor;
 
     private final int ledger;
@@ -87,13 +90,15 @@ public final class LedgerEngine {
         recorder = new OutcomeRecorder(history, accounts, new OutcomeHash(hashRangeBits));
         graph = new DependencyGraph(accounts.queues, recorder);
         captures = new AccountCaptures(accounts, graph);
-        predictor = new WaitPredictor(ledger, accounts);
+        stalledAccounts = new StalledAccounts(graph);
+        predictor = new WaitPredictor(ledger, accounts, stalledAccounts);
         applier = new ResultApplier(graph, recorder, history);
 
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        var runner = new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history);
+        var runner =
+                new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history, predictor);
         var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
@@ -193,9 +198,10 @@ public final class LedgerEngine {
         return graph.findSaturatedAccounts(maxUnsettledCount, saturatedAccounts);
     }
 
-    /** See {@link WaitPredictor#predictWait}. */
-    public boolean predictWait(Operation operation, long nowNanos) {
-        return predictor.predictWait(operation, nowNanos);
+    /** Returns {@link WaitPredictor#predictWait}, for use until the next call of this engine. */
+    public Predicate<Operation> startWaitProbe(long nowNanos) {
+        stalledAccounts.updateAccounts();
+        return operation -> predictor.predictWait(operation, nowNanos);
     }
 
     public long getStateHash() {
@@ -302,6 +308,8 @@ public final class LedgerEngine {
     public long doWork(long nowNanos) {
         long deadline = graph.rescanIfDue(nowNanos);
         graph.drain();
+        predictor.expireReservations(nowNanos);
+        stalledAccounts.samplePosition(getCursor().position(), nowNanos);
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
             long maxSpareBytes = runtime.getMemoryBytes()

@@ -41,6 +41,7 @@ final class AdmissionControl {
     private final RefusalCause principalFull;
 
     private LedgerGate[] gates = {};
+    private HeapCreditPools creditPools;
     private int gatewayCount;
     private long operationsInFlight;
     private boolean isShuttingDown;
@@ -116,6 +117,7 @@ final class AdmissionControl {
                     "ledger",
                     runtime.getCluster().ledgers().get(ledger));
         }
+        creditPools = new HeapCreditPools(runtime.getCluster(), gates);
     }
 
     /** Returns why operation cannot be admitted now, or null. isCleared says that a probe found that it would not wait. */
@@ -138,6 +140,16 @@ final class AdmissionControl {
     @Nullable
     RefusalCause findProbeCause(Operation operation) {
         return canProbe(operation) ? checkSaturation(operation) : null;
+    }
+
+    /** Returns whether operation lacks heap credit although the sequencer and its ledgers keep up, which is no overload. */
+    boolean lacksOnlyCredit(Operation operation) {
+        for (int index = 0; index < operation.participantCount; index++) {
+            if (gates[operation.participants[index]].backlogMillis > settings.targetDelayMillis()) {
+                return false;
+            }
+        }
+        return !isSequencerSlow && checkHeapCredits(operation) != null;
     }
 
     /** Returns the cause to report for an operation that cannot wait any longer for cause to end. */
@@ -394,13 +406,12 @@ final class AdmissionControl {
         }
     }
 
-    /** Each gateway uses an equal part of a ledger's credit. An operation that has its outcome needs none, reported or not. */
+    /** An operation that has its outcome needs no credit, reported or not. */
     private @Nullable RefusalCause checkHeapCredits(Operation operation) {
         long maxUnansweredBytes = window.getCostInFlight() * LedgerGate.MAX_HEAP_BYTES_PER_COST;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
-            if (Math.min(gate.unreportedBytes.getCount(), maxUnansweredBytes) * gatewayCount
-                    > gate.credit.byteCount()) {
+            if (!creditPools.hasCredit(operation.participants[index], maxUnansweredBytes)) {
                 return isSequencerSlow ? sequencerBacklogged : gate.backlogged;
             }
         }

@@ -49,6 +49,9 @@ final class ClientConnection {
     long queuedOperationCount;
     boolean isSubmissionScheduled;
 
+    /** When admissions last used up a heap credit without overload, by {@link AdmissionControl#getServiceNanos}. */
+    long creditExhaustedServiceNanos;
+
     int operationsInFlight;
     final RetryScore retryScore = new RetryScore();
 

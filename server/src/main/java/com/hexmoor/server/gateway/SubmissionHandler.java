@@ -139,6 +139,8 @@ final class SubmissionHandler {
                 items.wrap(items.getArray(), offset, remainingBytes);
                 if (awaitsProbe) {
                     probes.startProbes(connection, this::decodeValidItem, nowNanos);
+                } else if (admittedCount > 0 && admission.lacksOnlyCredit(operation)) {
+                    connection.creditExhaustedServiceNanos = admission.getServiceNanos();
                 }
                 break;
             }

@@ -179,7 +179,9 @@ final class SubmissionQueues {
             return true;
         }
         if (!isQueueLong(connection)) {
-            return waitNanos < 2 * settings.overloadGraceNanos();
+            // A queue that advances with each heap credit is limited by round trips, not by overload.
+            long creditWaitNanos = admission.getServiceNanos() - connection.creditExhaustedServiceNanos;
+            return Math.min(waitNanos, creditWaitNanos) < 2 * settings.overloadGraceNanos();
         }
         if (nowNanos < principal.overloadEndNanos) {
             return waitNanos < settings.targetDelayMillis() * GatewaySettings.NANOS_PER_MILLI;

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
 import com.hexmoor.server.engine.state.PlanChecks;
+import com.hexmoor.server.engine.state.WaitPredictor;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
@@ -15,6 +16,7 @@ public final class PlanRunner extends Padded {
     private final Decider decider;
     private final OutcomeRecorder recorder;
     private final History history;
+    private final WaitPredictor predictor;
 
     /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
     private int firstUnrecorded;
@@ -23,12 +25,18 @@ public final class PlanRunner extends Padded {
     private short[] outcomes = {};
 
     public PlanRunner(
-            Accounts accounts, DependencyGraph graph, Decider decider, OutcomeRecorder recorder, History history) {
+            Accounts accounts,
+            DependencyGraph graph,
+            Decider decider,
+            OutcomeRecorder recorder,
+            History history,
+            WaitPredictor predictor) {
         this.accounts = accounts;
         this.graph = graph;
         this.decider = decider;
         this.recorder = recorder;
         this.history = history;
+        this.predictor = predictor;
     }
 
     /** Finishes what {@link ResultApplier#addResults} began. */
@@ -58,6 +66,22 @@ public final class PlanRunner extends Padded {
         }
         recordCommits(plan, firstUnrecorded, plan.operationCount);
         graph.drain();
+        if (predictor.hasReleasableDebits()) {
+            releaseDebits(plan);
+        }
+    }
+
+    /** Ends the reservations of plan's debits, which the accounts' bounds now include. */
+    private void releaseDebits(Plan plan) {
+        for (int operation = 0; operation < plan.operationCount; operation++) {
+            int offset = Plan.ID_FIELD_COUNT * operation;
+            for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {
+                if (plan.checks.amounts[check] < 0) {
+                    predictor.releaseDebit(
+                            plan.idFields[offset + 1], plan.idFields[offset + 2], plan.checks.accounts[check]);
+                }
+            }
+        }
     }
 
     /**

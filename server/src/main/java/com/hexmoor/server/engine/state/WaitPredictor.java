@@ -3,43 +3,89 @@ package com.hexmoor.server.engine.state;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.engine.rules.BalanceCheck;
 import com.hexmoor.server.graph.AccountQueue;
+import com.hexmoor.server.graph.StalledAccounts;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells admission whether an operation that is not yet sequenced could wait for an undecided one on this ledger. None of this
+ * Tells admission whether an operation that is not yet sequenced could wait for a stalled one on this ledger. None of this
  * affects an outcome.
  *
- * <p>A debit that it clears is executed only later, so it is reserved for one to two generations. Credits are not reserved, and
- * so a check that could start to wait because of one, such as a debit that now fails, counts as waiting.
+ * <p>A debit that it clears is executed only later, so it is reserved until then, for at most two generations. Credits are not
+ * reserved, and so a check that could start to wait because of one, such as a debit that now fails, counts as waiting.
  */
 public final class WaitPredictor {
     private static final long GENERATION_NANOS = 500_000_000;
     private static final int MAX_RESERVED_ACCOUNTS = 8192;
+    /** A generation's further debits stay reserved until it expires. */
+    private static final int MAX_RELEASABLE_DEBITS = 8192;
+
+    private record DebitKey(long idHigh, long idLow, long account) {}
+
+    /** The debits that were cleared in one generation. Only accounts that may be stalled have any. */
+    private static final class Reservations {
+        final Map<Long, Long> sumsByAccount = new HashMap<>();
+        final Map<DebitKey, Long> releasableDebits = new HashMap<>();
+
+        boolean hasCapacity(long account) {
+            return sumsByAccount.size() < MAX_RESERVED_ACCOUNTS || sumsByAccount.containsKey(account);
+        }
+
+        void reserveDebit(DebitKey key, long amount) {
+            sumsByAccount.merge(key.account, amount, WaitPredictor::addSaturating);
+            if (releasableDebits.size() < MAX_RELEASABLE_DEBITS) {
+                releasableDebits.put(key, amount);
+            }
+        }
+
+        void releaseDebit(DebitKey key) {
+            Long amount = releasableDebits.remove(key);
+            if (amount != null) {
+                sumsByAccount.computeIfPresent(
+                        key.account, (_, sum) -> sum < amount ? Long.valueOf(sum - amount) : null);
+            }
+        }
+    }
 
     private final int ledger;
     private final Accounts accounts;
+    private final StalledAccounts stalledAccounts;
     private final BalanceCheck rule = new BalanceCheck();
     /** The debits of the current operation, by account. */
     private final Map<Long, Long> debits = new HashMap<>();
 
-    // The sums of the cleared debits, by account. Only accounts with undecided operations have one.
-    private Map<Long, Long> reserved = new HashMap<>();
-    private Map<Long, Long> previouslyReserved = Map.of();
+    private Reservations reserved = new Reservations();
+    private Reservations previouslyReserved = new Reservations();
     private long generation;
 
-    public WaitPredictor(int ledger, Accounts accounts) {
+    public WaitPredictor(int ledger, Accounts accounts, StalledAccounts stalledAccounts) {
         this.ledger = ledger;
         this.accounts = accounts;
+        this.stalledAccounts = stalledAccounts;
     }
 
-    /** Returns false if each check of a valid operation passes under every outcome, or has no undecided operation before it. */
-    public boolean predictWait(Operation operation, long nowNanos) {
+    public void expireReservations(long nowNanos) {
         if (nowNanos / GENERATION_NANOS != generation) {
-            previouslyReserved = nowNanos / GENERATION_NANOS == generation + 1 ? reserved : Map.of();
-            reserved = new HashMap<>();
+            previouslyReserved = nowNanos / GENERATION_NANOS == generation + 1 ? reserved : new Reservations();
+            reserved = new Reservations();
             generation = nowNanos / GENERATION_NANOS;
         }
+    }
+
+    public boolean hasReleasableDebits() {
+        return !reserved.releasableDebits.isEmpty() || !previouslyReserved.releasableDebits.isEmpty();
+    }
+
+    /** Ends the reservation on account of the transfer with idHigh and idLow, if it has one. */
+    public void releaseDebit(long idHigh, long idLow, long account) {
+        var key = new DebitKey(idHigh, idLow, account);
+        reserved.releaseDebit(key);
+        previouslyReserved.releaseDebit(key);
+    }
+
+    /** Returns false if each check of a valid operation passes under every outcome, or has no stalled operation before it. */
+    public boolean predictWait(Operation operation, long nowNanos) {
+        expireReservations(nowNanos);
         return switch (operation.type) {
             case TRANSFER -> hasWaitingCondition(operation) || !tryReserveLegs(operation);
             case UPDATE_ACCOUNT -> {
@@ -79,16 +125,19 @@ public final class WaitPredictor {
             }
             long amount = computeNetAmount(transfer, account);
             if (amount < 0) {
+                // A repeated probe replaces its reservation.
+                releaseDebit(transfer.idHigh, transfer.idLow, account);
                 debits.put(account, amount);
                 amount = addSaturating(amount, getReservedAmount(account));
             }
             rule.setForLeg(accounts.table.getOverdraftLimit(slot), accounts.table.getState(slot), amount);
-            boolean isFull = amount < 0 && reserved.size() >= MAX_RESERVED_ACCOUNTS && !reserved.containsKey(account);
+            boolean isFull = amount < 0 && !reserved.hasCapacity(account);
             if (isFull || mayWait(account, slot, rule)) {
                 return false;
             }
         }
-        debits.forEach((account, amount) -> reserved.merge(account, amount, WaitPredictor::addSaturating));
+        debits.forEach((account, amount) ->
+                reserved.reserveDebit(new DebitKey(transfer.idHigh, transfer.idLow, account), amount));
         return true;
     }
 
@@ -102,10 +151,10 @@ public final class WaitPredictor {
         return amount;
     }
 
-    /** Returns the slot of account if it is on this ledger and has undecided operations, or else -1. */
+    /** Returns the slot of account if it is on this ledger and may have stalled operations, or else -1. */
     private long findUndecidedSlot(int accountLedger, long account) {
         long slot = accountLedger == ledger ? accounts.table.find(account) : -1;
-        return slot >= 0 && accounts.getTag(account, slot) != 0 ? slot : -1;
+        return slot >= 0 && stalledAccounts.mayBeStalled(accounts.getTag(account, slot)) ? slot : -1;
     }
 
     private boolean mayWait(long account, long slot, BalanceCheck check) {
@@ -120,7 +169,9 @@ public final class WaitPredictor {
     }
 
     private long getReservedAmount(long account) {
-        return addSaturating(reserved.getOrDefault(account, 0L), previouslyReserved.getOrDefault(account, 0L));
+        return addSaturating(
+                reserved.sumsByAccount.getOrDefault(account, 0L),
+                previouslyReserved.sumsByAccount.getOrDefault(account, 0L));
     }
 
     /** The result can be negated. */

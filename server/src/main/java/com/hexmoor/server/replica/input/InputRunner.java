@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a replica's input through its engine: first its own history, and then its inbox, as far as memory allows. */
@@ -163,10 +164,11 @@ public final class InputRunner {
         var reply = new ByteWriter().writeByte(MessageType.WAITS).writeVarint(request.readVarint());
         var waitingItems = new BitSet();
         var operation = new Operation();
+        Predicate<Operation> mayWait = engine.startWaitProbe(nowNanos);
         while (request.hasRemaining()) {
             int itemIndex = request.readVarintAsInt();
             OperationCodec.decode(request.readSection(), operation);
-            waitingItems.set(itemIndex, engine.predictWait(operation, nowNanos));
+            waitingItems.set(itemIndex, mayWait.test(operation));
         }
         link.send(reply.writeSizedBytes(waitingItems.toByteArray()));
     }
