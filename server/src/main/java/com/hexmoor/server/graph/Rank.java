@@ -20,8 +20,12 @@ public final class Rank {
 
     private Rank() {}
 
-    /** Returns the rank of the leg or condition that outcome names as failed, or -1. */
+    /** Returns the rank of the operation's own leg or condition that outcome names as failed, or -1. */
     public static int findFailedRank(int outcome) {
+        if (Outcome.isDuplicate(outcome)) {
+            // The failed check is the original's. Histories of format version 1 store such outcomes.
+            return -1;
+        }
         int legIndex = Outcome.getLegIndex(outcome);
         int conditionIndex = Outcome.getConditionIndex(outcome);
         return legIndex >= 0 ? FIRST_LEG + legIndex : conditionIndex >= 0 ? FIRST_CONDITION + conditionIndex : -1;

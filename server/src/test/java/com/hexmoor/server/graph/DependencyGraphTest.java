@@ -19,6 +19,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One account's queue. Each transfer has leg 1 on this account, and leg 0 and leg 2 on another ledger. */
 class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
@@ -267,6 +268,33 @@ class DependencyGraphTest implements DependencyGraph.Listener, QueuePool.Owner {
         graph.addOutcome(graph.findDecision(1), Outcome.encodeLegFailure(Outcome.ACCOUNT_FROZEN, 2));
 
         assertThatThrownBy(graph::drain).isInstanceOf(CorruptDataException.class);
+    }
+
+    /** Format version 1 stores a repeat with its original's outcome, which the repeat's own checks need not match. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storedRepeatOfARejectionWaitsForItsIdCheck(boolean hasOwnFailure) {
+        startAccount(Scheduling.DEFERRED, 0);
+        List<Integer> originalOutcomes = List.of(
+                OWN_FAILURE,
+                Outcome.encodeLegFailure(Outcome.INSUFFICIENT_FUNDS, 2),
+                Outcome.encodeConditionFailure(Outcome.CONDITION_FAILED, 0));
+        long position = 0;
+        for (int originalOutcome : originalOutcomes) {
+            Decision decision = graph.createDecision(++position);
+            decision.waitForIdCheck(0);
+            graph.addOutcome(decision, Outcome.markDuplicate(originalOutcome));
+            graph.addOwnRead(decision, OWN_RANK, hasOwnFailure ? FAILED : LegRead.PASSED);
+            graph.addOwnRead(decision, Rank.FIRST_CONDITION, LegRead.PASSED);
+            graph.drain();
+            assertThat(outcomes).doesNotContainKey(position);
+
+            graph.completeIdCheck(decision);
+            decision.clearReads();
+            graph.addOutcome(decision, Outcome.REPEAT);
+            graph.drain();
+            assertThat(outcomes).containsEntry(position, Outcome.REPEAT);
+        }
     }
 
     @Test
