@@ -3,6 +3,7 @@ package com.hexmoor.server.raft;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,11 +36,15 @@ final class LogRecovery {
     private final List<Segment> segments = new ArrayList<>();
     private final Set<Segment> segmentsWithoutHeader = new HashSet<>();
     private final NavigableMap<Long, String> discardReasons = new TreeMap<>();
+    private final ArrayDeque<Segment> uncountedSegments = new ArrayDeque<>();
+    private final long compactionThresholdBytes;
+    private long indexBytes;
     private int newestVersion;
     private long commitIndex;
 
-    LogRecovery(NodeRuntime runtime, LogFiles files) {
+    LogRecovery(NodeRuntime runtime, LogFiles files, long compactionThresholdBytes) {
         this.files = files;
+        this.compactionThresholdBytes = compactionThresholdBytes;
         // Nothing is deleted until every header has been checked, since the directory may be another cluster's.
         files.listSegments().forEach(this::scanSegment);
         chains.reversed().forEach(this::selectSegments);
@@ -105,6 +110,21 @@ final class LogRecovery {
         for (LogEntry entry : content.entries()) {
             chain.commitIndex =
                     Math.max(chain.commitIndex, segment.hasCommitMarker ? entry.getIndex() : entry.getCommitIndex());
+        }
+        uncountedSegments.add(segment);
+        if (chain.hasUsableStart()) {
+            compactIndexesBefore(Math.min(chain.commitIndex, segment.getFirstIndex()));
+        }
+    }
+
+    /** Bounds the heap for the segments before the committed limitIndex, which are never replayed or truncated. */
+    private void compactIndexesBefore(long limitIndex) {
+        while (uncountedSegments.getFirst().getLastIndex() < limitIndex) {
+            Segment segment = uncountedSegments.removeFirst();
+            if (indexBytes + segment.getIndexBytes() > compactionThresholdBytes) {
+                segment.compactIndex();
+            }
+            indexBytes += segment.getIndexBytes();
         }
     }
 

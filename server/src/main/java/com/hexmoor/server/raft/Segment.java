@@ -4,13 +4,18 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The in-memory index of one segment file, with the entries of it that are cached. */
+/**
+ * The in-memory index of one segment file, with the entries of it that are cached. Each slot of the index describes the
+ * last entry of a block. A block is one entry until {@link #compactIndex} merges them.
+ */
 public final class Segment {
     /** Every retained segment holds this much of its snapshot in memory, however large the state grows. */
     private static final int MAX_SNAPSHOT_PREFIX_BYTES = 16 << 10;
@@ -18,16 +23,22 @@ public final class Segment {
     /** The five lists take 28 bytes for each entry, and grow by half. */
     private static final int INDEX_BYTES_PER_ENTRY = 42;
 
+    private static final int MAX_BLOCK_ENTRIES = 1024;
+    private static final int MAX_BLOCK_BYTES = 128 << 10;
+
     private final long firstIndex;
     private final byte[] snapshot;
     private final long commitIndexAtStart;
     private final int previousChecksum;
-    private final IntArrayList endOffsets = new IntArrayList();
-    private final IntArrayList checksums = new IntArrayList();
-    private final LongArrayList terms = new LongArrayList();
-    private final LongArrayList positions = new LongArrayList();
-    private final List<@Nullable LogEntry> cachedEntries = new ArrayList<>();
+    private IntArrayList endOffsets = new IntArrayList();
+    private IntArrayList checksums = new IntArrayList();
+    private LongArrayList terms = new LongArrayList();
+    private LongArrayList positions = new LongArrayList();
+    private List<@Nullable LogEntry> cachedEntries = new ArrayList<>();
     private boolean isSealed;
+
+    /** The last log index of each block, or null while each entry is a block. */
+    private long @Nullable [] blockEnds;
 
     /** Whether a read has failed its checksum since the last repair. */
     boolean isDamaged;
@@ -68,7 +79,7 @@ public final class Segment {
     }
 
     public int getEntryCount() {
-        return endOffsets.size();
+        return blockEnds == null ? endOffsets.size() : (int) (blockEnds[blockEnds.length - 1] - firstIndex + 1);
     }
 
     /** Returns the position of the last operation before this segment. */
@@ -77,7 +88,7 @@ public final class Segment {
     }
 
     public long getEndPosition() {
-        return positions.getLong(getEntryCount() - 1);
+        return positions.getLong(positions.size() - 1);
     }
 
     /** Returns the used size of the file. */
@@ -87,7 +98,7 @@ public final class Segment {
 
     /** Estimates the heap of this object, without the cached entries. */
     public long getIndexBytes() {
-        return snapshot.length + (long) INDEX_BYTES_PER_ENTRY * getEntryCount();
+        return snapshot.length + (long) INDEX_BYTES_PER_ENTRY * endOffsets.size();
     }
 
     /** Returns whether the last entry is a SEGMENT_END. */
@@ -98,6 +109,33 @@ public final class Segment {
     /** Returns a new reader of the first 16 KB of the state machine's snapshot at the start of this segment. */
     public ByteReader readSnapshot() {
         return new ByteReader(snapshot);
+    }
+
+    /**
+     * Merges the entries after the first into blocks of one term each, and evicts them from the cache. The segment must
+     * be sealed, durable and committed, and precede every entry that is still to be applied.
+     */
+    public void compactIndex() {
+        if (blockEnds != null) {
+            return;
+        }
+        int[] slots = selectBlockEndSlots();
+        blockEnds = Arrays.stream(slots).mapToLong(slot -> firstIndex + slot).toArray();
+        endOffsets = copySlots(endOffsets, slots);
+        checksums = copySlots(checksums, slots);
+        terms = copySlots(terms, slots);
+        positions = copySlots(positions, slots);
+        cachedEntries = new ArrayList<>(Collections.<@Nullable LogEntry>nCopies(slots.length, null));
+    }
+
+    /** Returns the first index of the block that has index. */
+    long getBlockStart(long index) {
+        return getFirstIndexOfSlot(getSlot(index));
+    }
+
+    /** Returns the last index of the block that has index. */
+    long getBlockEnd(long index) {
+        return blockEnds == null ? index : blockEnds[getSlot(index)];
     }
 
     void add(LogEntry entry) {
@@ -121,7 +159,7 @@ public final class Segment {
         }
     }
 
-    /** Returns the file offset of index, which may be one past the last index. */
+    /** Returns the file offset of index, which must start a block or be one past the last index. */
     int getOffset(long index) {
         return index == firstIndex ? FileHeader.BYTE_COUNT : endOffsets.getInt(getSlot(index - 1));
     }
@@ -130,6 +168,7 @@ public final class Segment {
         return terms.getLong(getSlot(index));
     }
 
+    /** Returns the checksum at index, which must end a block. */
     int getChecksum(long index) {
         return checksums.getInt(getSlot(index));
     }
@@ -156,10 +195,10 @@ public final class Segment {
         cachedEntries.set(getSlot(index), entry);
     }
 
-    /** Returns the first index whose position exceeds position, which must be below the end position. */
+    /** Returns the start of the first block that ends after position, which must be below the end position. */
     long findIndexAfter(long position) {
         int low = 0;
-        int high = getEntryCount() - 1;
+        int high = positions.size() - 1;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (positions.getLong(middle) > position) {
@@ -168,15 +207,20 @@ public final class Segment {
                 low = middle + 1;
             }
         }
-        return firstIndex + low;
+        return getFirstIndexOfSlot(low);
     }
 
-    /** Returns the last index of a read from fromIndex: at least one entry, and otherwise within both limits. */
+    /** Returns the last index of a read from fromIndex: at least one block, and otherwise within both limits. */
     long findReadEnd(long fromIndex, long throughIndex, int maxBytes) {
         long limitIndex = Math.min(throughIndex, getLastIndex());
-        long index = fromIndex;
-        while (index < limitIndex && getOffset(index + 2) - getOffset(fromIndex) <= maxBytes) {
-            index++;
+        int startOffset = getOffset(getBlockStart(fromIndex));
+        long index = getBlockEnd(fromIndex);
+        while (index < limitIndex) {
+            long nextEnd = getBlockEnd(index + 1);
+            if (nextEnd > limitIndex || getOffset(nextEnd + 1) - startOffset > maxBytes) {
+                break;
+            }
+            index = nextEnd;
         }
         return index;
     }
@@ -200,6 +244,39 @@ public final class Segment {
     }
 
     private int getSlot(long index) {
-        return (int) (index - firstIndex);
+        if (blockEnds == null) {
+            return (int) (index - firstIndex);
+        }
+        int slot = Arrays.binarySearch(blockEnds, index);
+        return slot < 0 ? ~slot : slot;
+    }
+
+    private long getFirstIndexOfSlot(int slot) {
+        return blockEnds == null || slot == 0 ? firstIndex + slot : blockEnds[slot - 1] + 1;
+    }
+
+    private int[] selectBlockEndSlots() {
+        var slots = IntStream.builder().add(0);
+        int previous = 0;
+        for (int slot = 1; slot < endOffsets.size(); slot++) {
+            if (slot == endOffsets.size() - 1
+                    || terms.getLong(slot + 1) != terms.getLong(slot)
+                    || slot - previous == MAX_BLOCK_ENTRIES
+                    || endOffsets.getInt(slot + 1) - endOffsets.getInt(previous) > MAX_BLOCK_BYTES) {
+                slots.add(slot);
+                previous = slot;
+            }
+        }
+        return slots.build().toArray();
+    }
+
+    private static IntArrayList copySlots(IntArrayList values, int[] slots) {
+        int[] selected = Arrays.stream(slots).map(values::getInt).toArray();
+        return new IntArrayList(selected, slots.length, IntArrayList.DEFAULT_NULL_VALUE);
+    }
+
+    private static LongArrayList copySlots(LongArrayList values, int[] slots) {
+        long[] selected = Arrays.stream(slots).mapToLong(values::getLong).toArray();
+        return new LongArrayList(selected, slots.length, LongArrayList.DEFAULT_NULL_VALUE);
     }
 }

@@ -35,6 +35,7 @@ public final class SegmentLog {
     private final NodeRuntime runtime;
     private final int segmentBytes;
     private final long maxCachedBytes;
+    private final long maxIndexBytes;
     private final long recoveredCommitIndex;
     private final NavigableMap<Long, Segment> segments = new TreeMap<>();
     private final ArrayDeque<LogEntry> cachedEntries = new ArrayDeque<>();
@@ -48,9 +49,10 @@ public final class SegmentLog {
         long requestedBytes = settings.getLong("log_segment_bytes", runtime.getMemoryBytes() / 16);
         segmentBytes = Math.clamp(requestedBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         maxCachedBytes = settings.getLong("log_cache_bytes", Math.min(runtime.getMemoryBytes() / 16, 64 << 20));
+        maxIndexBytes = settings.getLong("log_index_bytes", Math.max(8 << 20, runtime.getMemoryBytes() / 4));
         var files = new LogFiles(runtime.getDisk(), runtime.getCluster().clusterId());
         long term = files.recoverTerm();
-        var recovery = new LogRecovery(runtime, files);
+        var recovery = new LogRecovery(runtime, files, maxIndexBytes / 2);
         recovery.getSegments().forEach(segment -> segments.put(segment.getFirstIndex(), segment));
         recovery.readTail().forEach(this::cacheEntry);
         recoveredCommitIndex = recovery.getCommitIndex();
@@ -60,6 +62,11 @@ public final class SegmentLog {
     /** Returns the configured size of a segment. */
     public int getSegmentBytes() {
         return segmentBytes;
+    }
+
+    /** Returns the setting log_index_bytes. */
+    public long getMaxIndexBytes() {
+        return maxIndexBytes;
     }
 
     /**
@@ -104,7 +111,7 @@ public final class SegmentLog {
         return writer.getUnwrittenBytes();
     }
 
-    /** Returns the first retained index whose position exceeds position, or {@link #NO_INDEX}. */
+    /** Returns the start of the first retained block that ends after position, or {@link #NO_INDEX}. */
     public long findIndexAfter(long position) {
         long index = NO_INDEX;
         for (Segment segment : segments.descendingMap().values()) {
@@ -146,6 +153,29 @@ public final class SegmentLog {
             int maxBytes,
             Function<List<LogEntry>, T> transform,
             Consumer<Optional<T>> onRead) {
+        readEntries(queue, fromIndex, Long.MIN_VALUE, throughIndex, maxBytes, transform, onRead);
+    }
+
+    /** Like {@link #read}, from the first entry whose position exceeds position, which must exist. */
+    public <T> void readAfterPosition(
+            BackgroundQueue queue,
+            long position,
+            long throughIndex,
+            int maxBytes,
+            Function<List<LogEntry>, T> transform,
+            Consumer<Optional<T>> onRead) {
+        readEntries(queue, findIndexAfter(position), position, throughIndex, maxBytes, transform, onRead);
+    }
+
+    /** Reads whole blocks, and omits the entries that precede fromIndex or end at or before afterPosition. */
+    private <T> void readEntries(
+            BackgroundQueue queue,
+            long fromIndex,
+            long afterPosition,
+            long throughIndex,
+            int maxBytes,
+            Function<List<LogEntry>, T> transform,
+            Consumer<Optional<T>> onRead) {
         List<LogEntry> cached = readCached(fromIndex, throughIndex, maxBytes);
         if (!cached.isEmpty()) {
             queue.compute(() -> Optional.of(transform.apply(cached)), onRead);
@@ -153,7 +183,8 @@ public final class SegmentLog {
         }
         Segment segment = getSegment(fromIndex);
         long lastIndex = segment.findReadEnd(fromIndex, Math.min(throughIndex, writer.getDurableIndex()), maxBytes);
-        int fileOffset = segment.getOffset(fromIndex);
+        long startIndex = segment.getBlockStart(fromIndex);
+        int fileOffset = segment.getOffset(startIndex);
         int byteCount = segment.getOffset(lastIndex + 1) - fileOffset;
         int lastChecksum = segment.getChecksum(lastIndex);
         segment.retain();
@@ -162,9 +193,11 @@ public final class SegmentLog {
                     var bytes = new byte[byteCount];
                     boolean isRead = LogFiles.tryRead(segment.getFile(), fileOffset, bytes, 0, byteCount);
                     List<LogEntry> entries = isRead ? LogEntry.parseRun(bytes, 0, byteCount) : List.of();
-                    boolean isIntact = entries.size() == lastIndex - fromIndex + 1
+                    boolean isIntact = entries.size() == lastIndex - startIndex + 1
                             && entries.getLast().getChecksum() == lastChecksum;
-                    return isIntact ? Optional.of(transform.apply(entries)) : Optional.empty();
+                    return isIntact
+                            ? Optional.of(transform.apply(selectEntries(entries, fromIndex, afterPosition, maxBytes)))
+                            : Optional.empty();
                 },
                 result -> {
                     segment.release();
@@ -213,9 +246,10 @@ public final class SegmentLog {
         return segment.getTerm(index);
     }
 
+    /** Any checksum matches inside a compacted block. Checksums are chained, so its last entry shows a difference. */
     boolean hasChecksum(long index, int checksum) {
         Segment segment = findSegment(index);
-        return segment != null && segment.getChecksum(index) == checksum;
+        return segment != null && (segment.getBlockEnd(index) != index || segment.getChecksum(index) == checksum);
     }
 
     /** Returns the first retained index at or after index, which must not exceed the last index. */
@@ -295,6 +329,21 @@ public final class SegmentLog {
     /** Adds a complete, durable segment for which {@link #fitsInGap} holds. */
     void insertSegment(Segment segment) {
         segments.put(segment.getFirstIndex(), segment);
+    }
+
+    /** Returns the requested entries of whole blocks: at least one, and otherwise at most maxBytes. */
+    private static List<LogEntry> selectEntries(
+            List<LogEntry> entries, long fromIndex, long afterPosition, int maxBytes) {
+        int start = (int) (fromIndex - entries.getFirst().getIndex());
+        while (entries.get(start).getPosition() <= afterPosition) {
+            start++;
+        }
+        long limitOffset = (long) entries.get(start).offset + maxBytes;
+        int last = entries.size() - 1;
+        while (last > start && entries.get(last).offset + entries.get(last).length > limitOffset) {
+            last--;
+        }
+        return entries.subList(start, last + 1);
     }
 
     private boolean isRetained(Segment segment) {

@@ -136,6 +136,9 @@ final class SegmentRepair {
         Segment local = log.getSegments().get(copy.getFirstIndex());
         if (local != null && local.isDamaged) {
             long lastIndex = Math.min(Math.min(copy.getLastIndex(), local.getLastIndex()), state.getCommitIndex());
+            if (local.getBlockEnd(lastIndex) != lastIndex) {
+                lastIndex = local.getBlockStart(lastIndex) - 1;
+            }
             // The bytes are the same as the intact local ones, so a crash during the overwrite does no harm.
             if (local.getChecksum(lastIndex) == copy.getChecksum(lastIndex)) {
                 List<LogEntry> prefix = entries.subList(0, (int) (lastIndex - copy.getFirstIndex() + 1));

@@ -103,10 +103,10 @@ final class BatchFeed {
     }
 
     private void sendNextBatches(Subscription subscription) {
-        long index = log.findIndexAfter(
-                subscription.sentPosition == NEWEST_BATCH
-                        ? committedState.getPosition() - 1
-                        : subscription.sentPosition);
+        long position = subscription.sentPosition == NEWEST_BATCH
+                ? committedState.getPosition() - 1
+                : subscription.sentPosition;
+        long index = log.findIndexAfter(position);
         if (subscription.sentPosition == NEWEST_BATCH && log.getSegments().containsKey(index)) {
             // The log is restored, or has dropped its newest batch. An empty one tells the relay where it continues.
             LogCursor start = committedState.getCursor();
@@ -121,12 +121,13 @@ final class BatchFeed {
             return;
         }
         subscription.isReading = true;
-        log.read(readQueue, index, raft.getCommitIndex(), MAX_MESSAGE_BYTES, entries -> entries, result -> {
-            subscription.isReading = false;
-            if (subscription.equals(subscriptions.get(subscription.link))) {
-                sendEntries(subscription, result.orElse(List.of()));
-            }
-        });
+        log.readAfterPosition(
+                readQueue, position, raft.getCommitIndex(), MAX_MESSAGE_BYTES, entries -> entries, result -> {
+                    subscription.isReading = false;
+                    if (subscription.equals(subscriptions.get(subscription.link))) {
+                        sendEntries(subscription, result.orElse(List.of()));
+                    }
+                });
     }
 
     private void sendEntries(Subscription subscription, List<LogEntry> entries) {

@@ -44,9 +44,7 @@ final class LogRetention {
         this.log = log;
         this.runtime = runtime;
         maxLaggingBytes = runtime.getCluster().settings().getLong("log_lagging_bytes", 64L * log.getSegmentBytes());
-        maxIndexBytes = runtime.getCluster()
-                .settings()
-                .getLong("log_index_bytes", Math.max(8 << 20, runtime.getMemoryBytes() / 4));
+        maxIndexBytes = log.getMaxIndexBytes();
         startNanos = runtime.getNanoTime();
     }
 
@@ -126,7 +124,8 @@ final class LogRetention {
                 .toList();
         if (!unprotected.isEmpty()) {
             problems.add("The log no longer protects the slowest replica of " + String.join(", ", unprotected)
-                    + ", which lags by more than log_lagging_bytes and must copy from a sibling.");
+                    + ", which lags by more than log_lagging_bytes or log_index_bytes allows"
+                    + " and must copy from a sibling.");
         }
         if (isIndexFull) {
             problems.add("The index of the log exceeds log_index_bytes=" + maxIndexBytes
@@ -163,6 +162,9 @@ final class LogRetention {
             }
             LogSummary end = LogSummary.readAtStart(segments.get(slot + 1));
             if (isNeededByMajority(segment.getStartPosition(), end)) {
+                if (neededIndexBytes + segment.getIndexBytes() > maxIndexBytes / 2) {
+                    segment.compactIndex();
+                }
                 neededIndexBytes += segment.getIndexBytes();
                 continue;
             }

@@ -124,16 +124,22 @@ final class SliceService {
             return;
         }
         isScanning = true;
-        log.read(readQueue, index, raft.getCommitIndex(), READ_STEP_BYTES, scan::addEntries, isContinuous -> {
-            isScanning = false;
-            if (isContinuous.isEmpty()) {
-                finishScan(scan, Slice.STATUS_NOT_REACHED);
-            } else if (isContinuous.get()) {
-                continueScan(scan);
-            } else {
-                sendReply(scan, Slice.STATUS_CONTRADICTED);
-            }
-        });
+        log.readAfterPosition(
+                readQueue,
+                scan.end.position(),
+                raft.getCommitIndex(),
+                READ_STEP_BYTES,
+                scan::addEntries,
+                isContinuous -> {
+                    isScanning = false;
+                    if (isContinuous.isEmpty()) {
+                        finishScan(scan, Slice.STATUS_NOT_REACHED);
+                    } else if (isContinuous.get()) {
+                        continueScan(scan);
+                    } else {
+                        sendReply(scan, Slice.STATUS_CONTRADICTED);
+                    }
+                });
     }
 
     /** Advances the scan over the segments, retained or dropped, that hold no further record of its ledger. */
