@@ -131,11 +131,9 @@ class HexmoorClientTest {
             }
         });
 
-        assertThat(client.withTimeout(Duration.ofSeconds(1))
-                        .submit(createTransfer(2, "USD"))
-                        .join()
-                        .status())
-                .isEqualTo(Status.UNKNOWN);
+        assertThat(client.withTimeout(Duration.ofSeconds(1)).submit(createTransfer(2, "USD")))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .matches(result -> result.code().isRetryable());
     }
 
     @Test

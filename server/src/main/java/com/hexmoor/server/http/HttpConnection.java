@@ -38,9 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final long TICK_SECONDS = 10;
-    private static final long LINGER_SECONDS = 5;
     private static final int IDLE_TIMEOUT_TICKS = 12;
     private static final int BODY_TIMEOUT_TICKS = 3;
+
+    /** Below the time that a stopping gateway waits for its connections. */
+    private static final long LINGER_SECONDS = 2;
 
     /** What a connection reads before the others on its I/O thread have their turn. */
     private static final int MAX_READ_BYTES = 64 << 10;
