@@ -31,3 +31,4 @@ five consecutive probes committed within 6 s, 20,000 retries of the stored ids m
 costs two SipHash calls, one of them in the background. `docs/ids.md` lists the lasting effects on an upgraded ledger.
 
 **Tests.** `SipHashTest`, `Version2IdsTest`, and `FormatVersionTest` for the released files.
+`Version2IdsTest.manyCollidingIdsStayWithinTheMemoryBudget` shows the memory outside the budget, and is expected to fail.

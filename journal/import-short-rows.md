@@ -14,7 +14,9 @@ A missing field was read as an empty one. The first fix of [split amounts](impor
 
 A short row is an error. Only a last column `state` may be omitted, in a file with no ignored column and on a row with a line ending. A row above the header now also counts as an account if it has a ledger code and two numbers.
 
-A file that is cut between rows, directly after a separator before `state`, or inside a last numeric column is still valid CSV, and cannot be told from a complete one.
+The first version accepted an export that was cut directly before `frozen`, as a second model's test showed. An empty last `state` now needs a line ending too.
+
+A file that is cut between rows or inside a last numeric column is still valid CSV, and cannot be told from a complete one.
 
 ## Cost
 
@@ -22,4 +24,4 @@ Files that omit empty trailing fields of ignored columns are refused, with the c
 
 ## Test
 
-`AccountFileTest.stateMayBeOmittedUnlessTheFileEndsThere`, `ignoredColumnHidesNoAmountAndNoRow` and `malformedAccountAboveTheHeaderIsNotSkippedAsATitle`.
+`AccountFileTest.stateMayBeOmittedUnlessTheFileEndsThere`, `stateMayBeEmptyUnlessTheFileEndsThere`, `ignoredColumnHidesNoAmountAndNoRow` and `malformedAccountAboveTheHeaderIsNotSkippedAsATitle`.

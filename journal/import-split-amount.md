@@ -13,7 +13,7 @@ The only check for shifted fields was a surplus field that is not empty. An igno
 ## Fix
 
 Any shift moves a number past the last numeric column. `ShiftDetector` refuses such a row if the header or any other row has fewer
-fields, or if a short number is followed by `000`.
+fields, or if a short number is followed by three digits with a leading zero. The first version matched only `000`, and a second model's test then opened 1 for `1,050`.
 
 Two simpler rules were considered and dropped. Refusing every row with surplus empty fields refuses ordinary files with trailing
 separators, and misses rows that omit their last field. Refusing leading zeros refuses zero-padded exports.
@@ -27,4 +27,4 @@ A file with rows of unequal length and a numeric ignored column is now refused, 
 
 ## Test
 
-`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its six cases of split amounts fail without the fix.
+`AccountFileTest.ignoredColumnHidesNoAmountAndNoRow`. Its seven cases of split amounts fail without the fix.

@@ -1,13 +1,12 @@
 # Open leads
 
-Models found these by reading the code, mostly in independent tests. None has been reproduced or has a test, and a later change may have ended some.
+Models found these by reading the code, mostly in independent tests. None has a test, only those marked "seen once" were run, and a later change may have ended some.
 Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 ## Possible loss or wrong answer
 
 | Where | Lead |
 |---|---|
-| `SnapshotBase` | `base` names no ledger. Another ledger's file could make a replica skip segments, or delete an unarchived one. |
 | `CopyConfirmation` | A copy of a copy of a diverged replica is confirmed by that replica, and then confirms the first copy. |
 | `LedgerMonitor` | With two copies against two, or two of four diverged differently, none rebuilds. |
 | History | An unsealed segment that is rolled back under a running node could hide an outcome from a corrected balance read. |
@@ -15,8 +14,10 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
 | `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
 | A change of `archive_url` | Files that are archived and deleted locally between the copy and the restart may never reach the new store. |
-| `GroupClock` | A leader that was over 2 ms from both peers follows one's drift, and in the end its jump, once the other is down. With one clock behind and one sequencer down, delayed samples could also hold the time back. |
+| `GroupClock` | A leader that was over 2 ms from both peers follows one's drift once the other is down. With one clock behind and one sequencer down, delayed samples could also hold the time back. |
 | `Membership` | The previous release did not store a layout that it took from a newer file, so such a node starts from an older layout after the upgrade. |
+| `ArchivedState` | Under a leader of the previous release, a restore can miss a revocation until an upgraded follower uploads the state. |
+| The previous release's `restore` | It does not carry `hash_secret`, and was not run on an archive that both releases wrote. |
 | `StatusClient` | It takes the first answer, which an isolated gateway gives soonest, and would then report no leader and lost majorities. |
 | `AccountFile` | Above 65,536 rows, the conflict that an import reports may not be the first in the file. |
 
@@ -35,6 +36,13 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
 | Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A revoked token's HTTP connections stay open and keep their principal's slots. A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
+| `ledger add` | Seen once: it was not refused although the accounts then exceeded their share of the heap. The command had not returned after 20 s, and openings were refused. |
+| `cluster start` | Setting another `file:` archive on a cluster that has one creates no directory for it. |
+| HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread, and their refusals reserve no memory. |
+| `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
+| `UnfinishedLines` | After one unfinished line, `submit` keeps every later line of its ledgers in memory. |
+| `log export --follow` | It retries a wrong CA or host name without end. |
+| `AccountCsvReader` | Seen once: a title with a ledger code and two numbers is refused as an account row. |
 
 ## Not tried on real processes
 

@@ -83,7 +83,9 @@ final class AccountCsvReader {
             if (row != null
                     && !isBlank(row)
                     && !characters.endsWithLineEnding()
-                    && row.getFieldCount() <= reader.stateColumn) {
+                    && reader.stateColumn >= 0
+                    && row.getFieldCount() <= reader.stateColumn + 1
+                    && getField(row, reader.stateColumn).isEmpty()) {
                 throw createError(row, "the last row has no state and no line ending, so the file may be truncated");
             }
         } catch (CsvParseException e) {

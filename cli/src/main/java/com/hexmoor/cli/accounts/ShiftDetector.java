@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ShiftDetector {
     static final Pattern NUMBER = Pattern.compile("[+-]?[0-9][0-9.,]*");
     private static final Pattern FIRST_DIGIT_GROUP = Pattern.compile("[+-]?[1-9][0-9]{0,2}");
+    private static final Pattern PADDED_DIGIT_GROUP = Pattern.compile("0[0-9]{2}");
 
     private final char separator;
     private final int[] numericColumns;
@@ -63,11 +64,12 @@ final class ShiftDetector {
     private void checkDigitGroups(CsvRecord row) {
         for (int column : numericColumns) {
             if (separator == ','
-                    && getField(row, column + 1).equals("000")
+                    && PADDED_DIGIT_GROUP.matcher(getField(row, column + 1)).matches()
                     && FIRST_DIGIT_GROUP.matcher(getField(row, column)).matches()) {
                 throw createError(
                         row,
-                        "'" + getField(row, column) + ",000' may be one number or two; write amounts without"
+                        "'" + getField(row, column) + "," + getField(row, column + 1)
+                                + "' may be one number or two; write amounts without"
                                 + " separators, or remove the ignored columns");
             }
         }

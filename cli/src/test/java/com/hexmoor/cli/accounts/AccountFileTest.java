@@ -123,6 +123,7 @@ class AccountFileTest {
                     USD,1,250,500,0/USD,2,900,0            | line 3: the row has 4 fields and the header has 5
                     USD,1,900,0/USD,2,250,50,0             | line 2: the row has 4 fields and the header has 5
                     USD,1,250,000,0                        | line 2: '250,000' may be one number or two
+                    USD,13,1,050,0                         | line 2: '1,050' may be one number or two
                     USD,1,5,0,a/USD,2,5,0,"b/USD,3,5,0,c   | line 3
                     USD,1,5,0,a/USD,2,5,0,"b               | line 3
                     USD,1,5,0,"/USD,2,5,0,"/USD,3,5,0,c    | line 2: the quote in field 5 encloses later lines
@@ -141,6 +142,15 @@ class AccountFileTest {
                 .containsExactly(new AccountOpening("USD", 1, 100, 50));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> readOpenings(new StringReader(HEADER + "USD,1,100,50")))
+                .withMessageStartingWith("line 2: the last row has no state");
+    }
+
+    @Test
+    void stateMayBeEmptyUnlessTheFileEndsThere() throws IOException {
+        assertThat(readOpenings(new StringReader(HEADER + "USD,1,100,50,\n")))
+                .containsExactly(new AccountOpening("USD", 1, 100, 50));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readOpenings(new StringReader(HEADER + "USD,1,100,50,")))
                 .withMessageStartingWith("line 2: the last row has no state");
     }
 
