@@ -11,12 +11,15 @@ time was 10,056 positions late. The replica was ready, and snapshots passed the 
 **Fix.** An entry's checksum now covers the ledger's name, so another ledger's entry is invalid and is read from its footer again. A snapshot or a restore may still copy the bytes,
 but no receiver uses them. The first start converts the entries of format version 2, from the last one back, while each joins the next. A search also checks that its result
 joins the preceding entry or holds the position, because a lost entry can be read again from a misplaced segment. Each block of `base` and `backfill` ends with its ledger.
-Those of format version 2 do not, so the omitted prefix must also agree with the catalog.
+Those of format version 2 do not, so the omitted prefix must also agree with the catalog, or else with a local footer.
 
 **Rejected, untried.** Checking only that a search's result joins its neighbor accepts a result inside the misplaced block, whose entries join each other. Dropping the
 catalog of format version 2 would make reads at a recent time depend on the archive after an upgrade.
 
 **Cost.** The first start after the upgrade reads and writes each entry once, which we did not time. Entries before an invalid one are not converted, and are read from their footers on demand.
 A search by time reads one more entry. `base` and `backfill` grow by about 12 bytes a block.
+
+**Not covered.** A `base` of format version 2, from a ledger whose segment of that number ends at the same position, is accepted; a test that is expected to fail shows it.
+By reading, the conversion likewise accepts a catalog block that was misplaced before the upgrade and ends at such a common boundary.
 
 **Test.** `MisplacedMetadataTest`.

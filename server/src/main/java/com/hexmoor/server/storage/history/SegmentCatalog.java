@@ -64,14 +64,11 @@ final class SegmentCatalog {
         }
     }
 
-    /** Throws {@link CorruptDataException} if a valid entry contradicts the end of omitted, which must not be empty. */
-    void verifyOmittedPrefix(SegmentPrefix omitted) {
-        try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
-            SegmentRange last = findEntry(catalog, omitted.segmentCount() - 1);
-            if (last != null && last.lastPosition() != omitted.lastPosition()) {
-                throw new CorruptDataException("the snapshot base=%s contradicts the catalog=%s, which has range=%s"
-                        .formatted(omitted, catalog.path, last));
-            }
+    /** Returns the entry of that segment, or null if it is invalid. It reads no footer. */
+    @Nullable
+    SegmentRange findRange(long number) {
+        try (SharedFile catalog = directory.openIfPresent(FILE_NAME)) {
+            return catalog == null ? null : findEntry(catalog, number);
         }
     }
 

@@ -91,7 +91,7 @@ final class SegmentStore {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
         catalog.convertVersion2Entries(state.activeNumber, state.activeAfterPosition);
         if (base.omitted().segmentCount() > state.deleted.segmentCount()) {
-            catalog.verifyOmittedPrefix(base.omitted());
+            verifyOmittedPrefix(base.omitted());
         }
         sealed = state.sealed.selectLonger(base.omitted());
         archived = state.archived.selectLonger(base.omitted());
@@ -333,12 +333,28 @@ final class SegmentStore {
 
     /** Returns whether the local file of that segment states range. */
     boolean hasLocalFooter(SegmentRange range) {
-        String name = HistoryFormat.getFileName(range.number(), HistoryFormat.SEGMENT_SUFFIX);
+        return range.equals(findLocalRange(range.number()));
+    }
+
+    private @Nullable SegmentRange findLocalRange(long number) {
+        String name = HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX);
         try (SharedFile shared = directory.openIfPresent(name)) {
-            return shared != null
-                    && SegmentFooter.read(shared.file, shared.path).range().equals(range);
+            return shared == null
+                    ? null
+                    : SegmentFooter.read(shared.file, shared.path).range();
         } catch (CorruptDataException damaged) {
-            return false;
+            return null;
+        }
+    }
+
+    /** A base of data format version 2 names no ledger, so its end is compared with the catalog, or else a local footer. */
+    private void verifyOmittedPrefix(SegmentPrefix omitted) {
+        long number = omitted.segmentCount() - 1;
+        SegmentRange entry = catalog.findRange(number);
+        SegmentRange range = entry == null ? findLocalRange(number) : entry;
+        if (range != null && range.lastPosition() != omitted.lastPosition()) {
+            throw new CorruptDataException("history file=%s has prefix=%s, which contradicts range=%s"
+                    .formatted(directory.getPath(SnapshotBase.BASE_FILE_NAME), omitted, range));
         }
     }
 

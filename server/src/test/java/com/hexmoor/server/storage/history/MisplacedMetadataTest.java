@@ -2,12 +2,14 @@ package com.hexmoor.server.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.Map;
@@ -74,14 +76,33 @@ class MisplacedMetadataTest {
         requireBaseRefused("another ledger");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void version2BaseThatContradictsASegmentRangeIsRefused(boolean losesCatalog) {
+        writeVersion2Base(readFooterRange(EUR, 3).lastPosition());
+        if (losesCatalog) {
+            harness.getDisk().delete(USD + "/catalog");
+        }
+        requireBaseRefused("contradicts");
+    }
+
+    /** Ledgers that share their transfers can have equal segment boundaries. The file then equals a valid one of USD. */
     @Test
-    void version2BaseThatContradictsTheCatalogIsRefused() {
+    @ExpectedFailure("the unarchived segment")
+    void version2BaseOfALedgerWithAnEqualBoundaryDeletesNoSegment() {
+        writeVersion2Base(readFooterRange(USD, 3).lastPosition());
+        Throwable refusal = catchThrowable(this::openScanner);
+        assertThat(harness.getDisk().exists(getSegmentPath(USD, 3)))
+                .as("the unarchived segment exists after refusal=%s", refusal)
+                .isTrue();
+    }
+
+    private void writeVersion2Base(long lastPosition) {
         var payload = new ByteWriter();
-        new SegmentPrefix(4, readFooterRange(EUR, 3).lastPosition(), 0).encode(payload);
+        new SegmentPrefix(4, lastPosition, 0).encode(payload);
         try (DiskFile base = harness.getDisk().open(USD + "/base")) {
             HistoryFormat.writeBlock(base, 0, payload);
         }
-        requireBaseRefused("contradicts the catalog");
     }
 
     private void requireBaseRefused(String expectedMessage) {
