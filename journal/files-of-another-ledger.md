@@ -20,7 +20,7 @@ intact copy. It now accepts a copy that joins the adjacent segments, and correct
 lack the protection. Every block that is read from a segment has its operations' headers parsed, which we did not time.
 
 **Not covered.** A file of another kind in the place of a journal, and by reading of a checkpoint, can look like an unknown format version, which stops the node.
-`ReplicaDamageTest.journalWithACatalogsContentStopsNoNode` is expected to fail.
+`ReplicaDamageTest.journalWithASegmentsContentStopsNoNode` is expected to fail.
 
 **Tests.** `CheckpointStoreTest.detectsCheckpointOfAnotherLedger` and `detectsFileOfAnotherChain`, `HistoryTest.segmentOfAnotherLedgerIsDamaged`, and in `ReplicaDamageTest`
 `journalOfAnotherLedgerIsRefused` and `historyFileOfAnotherLedgerIsReplaced`.

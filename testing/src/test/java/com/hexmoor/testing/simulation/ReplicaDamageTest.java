@@ -193,15 +193,24 @@ class ReplicaDamageTest {
     }
 
     @Test
-    @ExpectedFailure("but this build reads")
     void journalWithACatalogsContentStopsNoNode() {
+        requireNoFailureWithJournalFrom(CATALOG);
+    }
+
+    @Test
+    @ExpectedFailure("but this build reads")
+    void journalWithASegmentsContentStopsNoNode() {
+        requireNoFailureWithJournalFrom(FIRST_SEGMENT);
+    }
+
+    private static void requireNoFailureWithJournalFrom(String sourcePath) {
         var cluster = new DamageCluster(Map.of());
         cluster.commitTransfers("USD", 500);
         SimulatedMachine machine = cluster.replicas.getFirst();
         var failures = new ArrayList<String>();
         machine.setFailureHandler(failure -> failures.add(failure.toString()));
 
-        cluster.restartMachine(machine, disk -> disk.replaceFile(JOURNAL, disk.readFile(CATALOG)));
+        cluster.restartMachine(machine, disk -> disk.replaceFile(JOURNAL, disk.readFile(sourcePath)));
         cluster.runFor(10);
 
         assertThat(failures).isEmpty();
