@@ -191,7 +191,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** A client that pipelines may still be sending, so its input is discarded until it closes or the time is over. */
     private void closeAfterOutput() {
-        if (!hasDroppedMessages || !(channel instanceof DuplexChannel socket) || socket.isInputShutdown()) {
+        // During a drain, a request can also arrive later, while the kernel still sends a recent response.
+        boolean expectsInput = hasDroppedMessages || (isDraining && exchange != null && idleTicks <= 1);
+        if (!expectsInput || !(channel instanceof DuplexChannel socket) || socket.isInputShutdown()) {
             channel.close();
         } else if (!isLingering) {
             isLingering = true;
