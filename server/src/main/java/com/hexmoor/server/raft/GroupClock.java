@@ -48,8 +48,14 @@ final class GroupClock {
     private long lastUpdateMillis;
     private boolean hasSampledAllPeers;
 
-    /** Whether both peers were closer to each other than to this node, when neither was silent. */
-    private boolean isOwnClockOutlier;
+    /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
+    private boolean isOwnClockWrong;
+
+    /** The highest offset that both peers have exceeded since this node's clock became the outlier. */
+    private long maxLowerOffset = UNKNOWN_OFFSET;
+
+    /** The lowest offset that both peers have been below since this node's clock became the outlier. */
+    private long minUpperOffset = NO_UPPER_OFFSET;
 
     /** When groupOffset was last compared with a peer that could correct the drift of the monotonic clock. */
     private long lastCorrectionMillis;
@@ -101,7 +107,7 @@ final class GroupClock {
     }
 
     /**
-     * The previous median drifts with this node's oscillator. If this node's clock was the outlier, it is therefore
+     * The previous median drifts with this node's oscillator. If this node's clock was wrong, it is therefore
      * kept within the bounds of the only peer that is not silent, unless that peer has jumped.
      */
     private void correctDrift(long nowMillis, long ownOffset) {
@@ -109,21 +115,31 @@ final class GroupClock {
         PeerClock second = peerClocks[1];
         PeerClock live = first.isSilent(nowMillis) ? second : first;
         if (!first.isSilent(nowMillis) && !second.isSilent(nowMillis)) {
-            long ownDistanceMillis = Math.max(
-                    ownOffset - Math.max(first.upperOffset, second.upperOffset),
-                    Math.min(first.lowerOffset, second.lowerOffset) - ownOffset);
-            long peerDistanceMillis =
-                    Math.max(first.lowerOffset - second.upperOffset, second.lowerOffset - first.upperOffset);
-            isOwnClockOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
+            classifyOwnClock(ownOffset, first, second);
             lastCorrectionMillis = nowMillis;
-        } else if (isOwnClockOutlier && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
+        } else if (isOwnClockWrong && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
             long maxDriftMillis = (nowMillis - lastCorrectionMillis) / SLEW_INTERVAL_MILLIS;
             long correctedOffset = Math.max(live.lowerOffset, Math.min(live.upperOffset, groupOffset));
             if (Math.abs(correctedOffset - groupOffset) < MIN_JUMP_MILLIS + maxDriftMillis) {
-                lastCorrectionMillis = nowMillis;
                 groupOffset = correctedOffset;
             }
+            // Also after a rejected jump, which maxDriftMillis would otherwise grow to include.
+            lastCorrectionMillis = nowMillis;
         }
+    }
+
+    /** Real clocks always differ a little, so an outlier with a small constant offset is not wrong. */
+    private void classifyOwnClock(long ownOffset, PeerClock first, PeerClock second) {
+        long lowerOffset = Math.min(first.lowerOffset, second.lowerOffset);
+        long upperOffset = Math.max(first.upperOffset, second.upperOffset);
+        long ownDistanceMillis = Math.max(ownOffset - upperOffset, lowerOffset - ownOffset);
+        long peerDistanceMillis =
+                Math.max(first.lowerOffset - second.upperOffset, second.lowerOffset - first.upperOffset);
+        boolean isOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
+        maxLowerOffset = isOutlier ? Math.max(maxLowerOffset, lowerOffset) : UNKNOWN_OFFSET;
+        minUpperOffset = isOutlier ? Math.min(minUpperOffset, upperOffset) : NO_UPPER_OFFSET;
+        boolean hasDrifted = maxLowerOffset > minUpperOffset + ROUNDING_ERROR_MILLIS;
+        isOwnClockWrong = isOutlier && (hasDrifted || ownDistanceMillis >= MIN_JUMP_MILLIS);
     }
 
     private long findMedian(long ownOffset, ToLongFunction<PeerClock> getOffset) {

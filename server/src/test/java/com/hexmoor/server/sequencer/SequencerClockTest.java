@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch time while one sequencer's wall clock is wrong. */
@@ -148,12 +149,30 @@ class SequencerClockTest {
 
     @Test
     void leaderWithInexactClockIgnoresJumpOfTheOnlyFollower() {
-        group.getMachine(leader).setClockOffsetMillis(8);
-        group.scheduler.runFor(SECOND);
-        group.getMachine(secondFollower).crash();
-        group.scheduler.runFor(5 * SECOND);
+        crashSecondFollowerWithLeaderOffset(8);
 
         checkBatchTimeDuringJump(firstFollower, DAY_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-8, 200", "8, -200", "-8, 40", "-100, 200"})
+    void leaderWithConstantOffsetIgnoresPermanentJumpOfTheOnlyFollower(long leaderOffsetMillis, long jumpMillis) {
+        crashSecondFollowerWithLeaderOffset(leaderOffsetMillis);
+
+        group.getMachine(firstFollower).setClockOffsetMillis(jumpMillis);
+        group.scheduler.runFor(80 * SECOND);
+
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-8, 3000", "8, -3000"})
+    void leaderWithInexactClockIgnoresDriftOfTheOnlyFollower(long leaderOffsetMillis, long partsPerMillion) {
+        crashSecondFollowerWithLeaderOffset(leaderOffsetMillis);
+
+        startDrift(firstFollower, partsPerMillion);
+
+        checkBatchTime();
     }
 
     /** The leader sees the same samples as when its only follower starts to run slow. */
@@ -166,6 +185,13 @@ class SequencerClockTest {
         startDrift(leader, 3000);
 
         checkBatchTime();
+    }
+
+    private void crashSecondFollowerWithLeaderOffset(long offsetMillis) {
+        group.getMachine(leader).setClockOffsetMillis(offsetMillis);
+        group.scheduler.runFor(SECOND);
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(5 * SECOND);
     }
 
     private void startDrift(int sequencer, long partsPerMillion) {
