@@ -103,6 +103,7 @@ final class SegmentRepair {
         }
     }
 
+    /** Closes link if the read fails, because an empty reply would let the peer report ready without the segment. */
     void onFetchSegment(Link link, ByteReader message) {
         Map.Entry<Long, Segment> found = log.getSegments().ceilingEntry(message.readVarint());
         long limitIndex = Math.min(message.readVarint(), state.getCommitIndex() + 1);
@@ -116,7 +117,7 @@ final class SegmentRepair {
                 state.getCommitIndex(),
                 Integer.MAX_VALUE,
                 SegmentRepair::encodeReply,
-                reply -> MessageFragments.sendMessage(link, reply.orElseGet(() -> encodeReply(List.of()))));
+                reply -> reply.ifPresentOrElse(entries -> MessageFragments.sendMessage(link, entries), link::close));
     }
 
     void onSegment(Link link, ByteReader message) {

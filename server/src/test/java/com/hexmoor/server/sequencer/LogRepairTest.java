@@ -93,6 +93,25 @@ class LogRepairTest {
     }
 
     @Test
+    void isNotReadyWhileThePeerWithANeededSegmentFailsToReadIt() {
+        deleteFirstSegment();
+        group.getMachine(otherFollower).crash();
+        group.getMachine(otherFollower).getDisk().delete(firstSegment);
+        SimulatedDisk leaderDisk = group.getMachine(leader).getDisk();
+        leaderDisk.flipBit(firstSegment, 700, 3);
+        group.start(follower);
+        group.start(otherFollower);
+
+        assertThat(group.scheduler.runUntil(() -> group.isReady(follower), 30 * SECOND))
+                .isFalse();
+        assertThat(group.readMetric(follower, "hexmoor_raft_trusted")).isEqualTo(1);
+
+        leaderDisk.flipBit(firstSegment, 700, 3);
+        group.waitUntilReady();
+        group.checkSlices(follower, USD, LogCursor.START);
+    }
+
+    @Test
     void isNotReadyWhileItsDiskHasNoSpaceForANeededSegment() {
         deleteFirstSegment();
         disk.setCapacityBytes(disk.getUsedBytes() + 8000);
