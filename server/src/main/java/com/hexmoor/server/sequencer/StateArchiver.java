@@ -266,7 +266,7 @@ public final class StateArchiver {
             warnings.add(
                     "the archive's directory disappeared, so the backup is provisional and the disks grow: mount its volume,"
                             + " or delete " + runtime.getCluster().clusterId() + "/" + Archive.PROVISIONAL_MARKER
-                            + " in it if the store was replaced");
+                            + " in it and run chmod -t on that directory if the store was replaced");
         }
         return warnings;
     }

@@ -31,6 +31,9 @@ final class DirectoryArchive implements Archive {
     private static final String UPLOADS = ".uploads";
     private static final long ABANDONED_UPLOAD_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** Marks a provisional root in addition to the marker file, which a recursive deletion may remove first. */
+    private static final int STICKY_BIT = 01000;
+
     private interface FileAction<T> {
         T run() throws IOException;
     }
@@ -100,7 +103,13 @@ final class DirectoryArchive implements Archive {
         if (!Files.isDirectory(root)) {
             return StoreState.MISSING;
         }
-        return Files.notExists(root.resolve(PROVISIONAL_MARKER)) ? StoreState.PERMANENT : StoreState.PROVISIONAL;
+        try {
+            return Files.notExists(root.resolve(PROVISIONAL_MARKER)) && !hasStickyBit(root)
+                    ? StoreState.PERMANENT
+                    : StoreState.PROVISIONAL;
+        } catch (IOException _) {
+            return StoreState.MISSING;
+        }
     }
 
     @Override
@@ -108,11 +117,15 @@ final class DirectoryArchive implements Archive {
         if (!Files.notExists(root)) {
             return;
         }
-        // The rename makes the directory appear with its marker.
+        // The rename makes the directory appear with both markers.
         Path staged = root.resolveSibling("." + root.getFileName());
         try {
             createBelow(base, staged);
             Files.write(staged.resolve(PROVISIONAL_MARKER), new byte[0]);
+            Files.setAttribute(staged, "unix:mode", readMode(staged) | STICKY_BIT);
+            if (!hasStickyBit(staged)) {
+                throw new FileSystemException(staged.toString(), null, "the file system ignores the sticky bit");
+            }
             syncDirectories(staged);
             Files.move(staged, root);
             syncDirectories(root);
@@ -127,17 +140,28 @@ final class DirectoryArchive implements Archive {
 
     /** Creates the directory of a new cluster if the base directory exists, or if createsBase. */
     void createRoot(boolean createsBase) throws IOException {
-        if (createsBase || Files.isDirectory(base)) {
+        if (!Files.isDirectory(root) && (createsBase || Files.isDirectory(base))) {
             syncDirectories(Files.createDirectories(root));
             // The operator need not be the nodes' user, which can write to the base directory.
             for (String attribute : List.of("unix:gid", "unix:mode", "unix:uid")) {
                 try {
-                    Files.setAttribute(root, attribute, Files.getAttribute(base, attribute));
+                    Object value = attribute.equals("unix:mode")
+                            ? readMode(base) & ~STICKY_BIT
+                            : Files.getAttribute(base, attribute);
+                    Files.setAttribute(root, attribute, value);
                 } catch (FileSystemException _) {
                     // Only a privileged user can change the owner.
                 }
             }
         }
+    }
+
+    private static int readMode(Path directory) throws IOException {
+        return (int) Files.getAttribute(directory, "unix:mode");
+    }
+
+    private static boolean hasStickyBit(Path directory) throws IOException {
+        return (readMode(directory) & STICKY_BIT) != 0;
     }
 
     private boolean write(Path file, ArchiveContent content, boolean replaces) throws IOException {

@@ -56,16 +56,38 @@ class ArchiveTest {
     }
 
     @Test
-    void recreatedDirectoryIsProvisionalUntilItsMarkerIsDeleted() throws IOException {
+    void recreatedDirectoryIsProvisionalUntilItIsConfirmed() throws IOException {
         Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
         archive.createProvisionalStore();
         checkContract(archive);
         checkFailure(Kind.UNAVAILABLE, () -> archive.verifyPermanentCopy(() -> true));
 
         Files.delete(directory.resolve(CLUSTER_ID + "/" + Archive.PROVISIONAL_MARKER));
+        Files.setAttribute(directory.resolve(CLUSTER_ID.toString()), "unix:mode", 0755);
         archive.createProvisionalStore();
 
         assertThat(archive.verifyPermanentCopy(() -> true)).isTrue();
+    }
+
+    @Test
+    void directoryStaysProvisionalDuringARecursiveDeletion() throws IOException {
+        Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
+        archive.createProvisionalStore();
+        archive.create("object", ONE_BYTE);
+
+        for (String name : List.of(Archive.PROVISIONAL_MARKER, "object", ".uploads", "")) {
+            Files.delete(directory.resolve(CLUSTER_ID + "/" + name));
+            checkFailure(Kind.UNAVAILABLE, () -> archive.verifyPermanentCopy(() -> true));
+        }
+    }
+
+    @Test
+    void newDirectoryBelowAStickyBaseIsPermanent() throws IOException {
+        Files.setAttribute(directory, "unix:mode", 01770);
+        var archive = new DirectoryArchive(directory, CLUSTER_ID + "/");
+        archive.createRoot(false);
+
+        assertThat(archive.getStoreState()).isEqualTo(Archive.StoreState.PERMANENT);
     }
 
     @Test
