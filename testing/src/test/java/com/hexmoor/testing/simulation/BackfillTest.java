@@ -118,6 +118,31 @@ class BackfillTest {
     }
 
     @Test
+    void replicaAboveItsLimitDiscardsNoSegmentWhileTheArchiveIsProvisional() {
+        commitPayments(500);
+        Runnable mountVolume = getArchive().unmountVolume();
+        commitPayments(3000);
+        List<String> expectedKeys = getArchive().getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/history/.*\\.segment"))
+                .toList();
+        assertThat(expectedKeys).hasSizeGreaterThan(5);
+        SimulatedMachine machine = listReplicas().getFirst();
+        machine.losePower();
+        machine.setDisk(new SimulatedDisk(cluster.context.getRandom().source()));
+        machine.getDisk().setCapacityBytes(3 * RESERVE_BYTES);
+        machine.start(NodeFactory::createNode);
+        cluster.context.getScheduler().runFor(30 * SECOND);
+
+        assertThat(readMetric(machine, "snapshots_total")).isOne();
+        assertThat(machine.getStatus().problems()).anyMatch(problem -> problem.startsWith("USD serves"));
+
+        mountVolume.run();
+        waitUntilReady(machine);
+
+        assertThat(getArchive().getObjects().keySet()).containsAll(expectedKeys);
+    }
+
+    @Test
     void moveKeepsItsSourceUntilTheTargetHasEveryFile() {
         commitPayments(3000);
         SimulatedMachine source = cluster.getMachine("ledger-usd-0");

@@ -167,7 +167,7 @@ final class Backfill {
                 store.shortenDeleted(shorter);
                 continueFrom(shorter);
             } else {
-                discardSegment(true);
+                discardSegment();
             }
         });
     }
@@ -205,7 +205,7 @@ final class Backfill {
                     if (canKeepSegments()) {
                         completeSegment(number, result == Result.FROM_ARCHIVE, isObjectDamaged);
                     } else {
-                        discardSegment(result == Result.FROM_SIBLING);
+                        discardSegment();
                     }
                 }
                 case NO_SIBLING_COPY -> skipSegment(number, isObjectDamaged);
@@ -225,12 +225,13 @@ final class Backfill {
         context.compute(queue, task, _ -> adoptLocalSegments(), this::adoptLocalSegments);
     }
 
-    private void discardSegment(boolean needsReadBack) {
+    /** Also reads back a segment that came from the archive, because the store may have been provisional then. */
+    private void discardSegment() {
         SegmentPrefix start = remaining;
         long number = start.segmentCount() - 1;
         Function<HistoryScanner, SegmentPrefix> task = _ -> {
             SegmentPrefix shorter = skipLocalSegments(start, 1);
-            if (needsReadBack && !verifyArchivedCopy(number)) {
+            if (!context.archive.objects.verifyPermanentCopy(() -> verifyArchivedCopy(number))) {
                 throw new HistoryUnavailableException(
                         "the archive's copy of segment=" + number + " differs from the local file");
             }
