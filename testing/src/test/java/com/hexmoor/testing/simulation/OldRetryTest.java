@@ -111,6 +111,11 @@ class OldRetryTest {
     }
 
     @Test
+    void retryOfASealedIdWithAProvisionalArchiveStallsNoFreshTransfer() {
+        checkDebitAfterRetry(2000, 20 * SECOND, archive::unmountVolume);
+    }
+
+    @Test
     void recentRetryWaitsAtMostASecondForAnotherOperationsSearch() {
         fillArchive(true);
         requireResults(submitFresh(1), SECOND);
@@ -203,6 +208,10 @@ class OldRetryTest {
 
     /** Retries an archived debit outageNanos into an outage. The account's balance covers only one more debit. */
     private void checkDebitAfterRetry(int laterTransferCount, long outageNanos) {
+        checkDebitAfterRetry(laterTransferCount, outageNanos, () -> archive.setFailureProbability(1));
+    }
+
+    private void checkDebitAfterRetry(int laterTransferCount, long outageNanos, Runnable startOutage) {
         isOrdered = false;
         long account = 4_000_000;
         LedgerOperation original = Transfer.of(createId(1), "USD", account, PAYEE, 1);
@@ -212,7 +221,7 @@ class OldRetryTest {
             scheduler.runFor(SECOND / 4);
         }
         scheduler.runFor(12 * SECOND);
-        archive.setFailureProbability(1);
+        startOutage.run();
         scheduler.runFor(outageNanos);
         var retrier = new SimulatedClient(cluster.context, "admin", ClusterGenerator.ADMIN_TOKEN, 3000);
         List<Call> retries = cluster.workload.submitOperations(retrier, List.of(original));

@@ -54,7 +54,8 @@ final class IdArchive {
     boolean isReachable() {
         try {
             archive.getSize(keyPrefix + "probe");
-            return true;
+            // A provisional store answers, but lacks the objects whose local files were deleted.
+            return archive.getStoreState() == Archive.StoreState.PERMANENT;
         } catch (ArchiveException exception) {
             return false;
         }
