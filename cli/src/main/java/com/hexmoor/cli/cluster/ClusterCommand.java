@@ -136,8 +136,10 @@ public final class ClusterCommand {
                     config.settings().withOverrides(options.createSettings().values())));
             if (!updated.equals(config)) {
                 ClusterValidator.validate(updated);
-                if (!config.settings().values().containsKey("archive_url")) {
-                    // The cluster has had no archive, so the store can hold no later log.
+                if (!Objects.equals(
+                        Archives.findStoreDirectory(config, files.directory()),
+                        Archives.findStoreDirectory(updated, files.directory()))) {
+                    // With an unchanged path, a missing directory may be a volume that is not mounted.
                     Archives.prepareStore(updated, files.directory());
                 }
                 ClusterToml.write(files.getClusterFile(), updated);

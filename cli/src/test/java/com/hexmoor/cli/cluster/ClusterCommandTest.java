@@ -98,6 +98,20 @@ class ClusterCommandTest {
     }
 
     @Test
+    void onlyAChangedArchivePathGetsADirectory() throws IOException {
+        ClusterConfig config = LocalCluster.create(root, new Topology(List.of("USD"), 1, 1, 0), new Settings(Map.of()))
+                .getConfig();
+        Files.delete(root.resolve("archive/" + config.clusterId()));
+
+        runCommand(root, "cluster", "start", "--node", "absent", "--set", "archive_url=file:./archive/");
+        assertThat(new ClusterFiles(root).getClusterFile()).content().contains("file:./archive/");
+        assertThat(root.resolve("archive")).isEmptyDirectory();
+
+        runCommand(root, "cluster", "start", "--node", "absent", "--set", "archive_url=file:other");
+        assertThat(root.resolve("other/" + config.clusterId())).isDirectory();
+    }
+
+    @Test
     void refusesBadOptionsInOneLine() {
         runCommand(root, "cluster", "start", "--ledgers", "USD,usd").assertFailedWith("USD is listed twice");
         runCommand(root, "cluster", "start", "--ledger-count", "0").assertFailedWith("must be 1 to");

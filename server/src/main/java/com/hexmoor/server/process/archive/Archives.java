@@ -29,7 +29,7 @@ public final class Archives {
     }
 
     /**
-     * Creates the directory of a cluster whose id is new, which is its nodes' proof that the store holds no earlier log.
+     * Creates the directory of a cluster whose id or store is new, which is its nodes' proof that the store holds no earlier log.
      * Returns that directory if it could not be created from this machine, and otherwise null.
      */
     public static @Nullable Path prepareStore(ClusterConfig cluster, Path clusterDirectory) {
@@ -44,6 +44,13 @@ public final class Archives {
             return archive.getRoot();
         }
         return archive.getStoreState() == Archive.StoreState.MISSING ? archive.getRoot() : null;
+    }
+
+    /** Returns the cluster's directory in a file: archive, and null for any other archive_url. */
+    public static @Nullable Path findStoreDirectory(ClusterConfig cluster, Path clusterDirectory) {
+        return openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive
+                ? archive.getRoot().normalize()
+                : null;
     }
 
     public static Archive openCluster(String url, UUID clusterId) {
