@@ -53,3 +53,16 @@ checkpoint checksum, which `d98f370` lacks, so the originals ran there.
 By reading, each can fail; the review did not remove the fixes to see that. Eight classes with new wall-clock timeouts passed
 on one core of a loaded machine, and `HexmoorClientTest` passed 40 repetitions. Its `errorFromAListenerStopsNoOtherDeadline` has the smallest
 margin: a pause of 1 s before a send would fail it.
+
+## Second review
+
+Another model read the changes to existing tests in `72964f4..9f98352`. It wrote none of them and ran nothing. No checker or simulator changed.
+
+| Check | Verdict |
+|---|---|
+| `HexmoorClientTest.errorFromAListenerStopsNoOtherDeadline` | Accepted. A stopped deadline still fails it, after 30 s instead of 60 s, and the pause above no longer does. The result assertion is looser: any retryable code passes, even a refusal of a sent transfer. `ClientSessionTest.expiresShortTimeoutBehindLongerOne` requires `TIMEOUT` there, but has no throwing listener. |
+| `ReplicaDamageTest.journalWithACatalogsContentStopsNoNode` | Stricter: it must now pass. `journalWithASegmentsContentStopsNoNode` shows the open bug, with the same assertions and expected failure. |
+| `ArchiveTest.recreatedDirectoryIsProvisionalUntilItIsConfirmed` | Same assertions. It also clears the sticky bit, as the documented confirmation does. A new test requires that deleting only the marker confirms nothing. |
+| `SequencerClockTest`, `OldRetryTest` | The extracted setup keeps its values, order and limits. Both gain cases. |
+| `MisplacedMetadataTest.version2BaseThatContradictsASegmentRangeIsRefused` | It adds a lost catalog. The expected text is shorter because the message changed; the exception type and the segment assertion remain. The new expected failure is a separate case. |
+| `AccountFileTest`, `BackfillTest`, `ClusterCommandTest`, `DependencyGraphTest`, `LogRepairTest`, `SnapshotTest` | Added cases only. |
