@@ -40,8 +40,21 @@ class FormatVersionTest {
     }
 
     @Test
+    void readsVersion3() throws IOException {
+        verifyFixture(new FormatFixture(FIXTURES.resolve("format-v3")));
+    }
+
+    @Test
     void restoresFromAnArchiveOfVersion2() throws IOException {
-        var fixture = new FormatFixture(FIXTURES.resolve("format-v2"));
+        verifyRestore(new FormatFixture(FIXTURES.resolve("format-v2")));
+    }
+
+    @Test
+    void restoresFromAnArchiveOfVersion3() throws IOException {
+        verifyRestore(new FormatFixture(FIXTURES.resolve("format-v3")));
+    }
+
+    private static void verifyRestore(FormatFixture fixture) throws IOException {
         List<ObjectNode> order = parseOrder(Files.readString(fixture.getOrderFile()));
 
         assertThat(parseOrder(FormatFixture.formatOrder(fixture.restoreOrder())))
