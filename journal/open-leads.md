@@ -48,3 +48,10 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 - Faults: power loss, clock jumps, packet delay, and pages that vanish after a failed fsync.
 - Deployment: systemd, Amazon S3, a real file above 5 GB, and a restore over a slow link.
+
+## From a test of the last fixes
+
+None was run.
+
+- `cluster start --set archive_url`, like `init`, creates the cluster's directory on a bare mount point, which then passes for the archive.
+- An interrupted conversion of a version 2 catalog may never resume.

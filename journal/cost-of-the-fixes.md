@@ -1,0 +1,17 @@
+# What the fixes cost in speed
+
+Several fixes touch the path of a transfer: the keyed id hash, the account checksums, the check of forwarded outcomes, the heap credits,
+and the sizes of queued buffers. They were timed together against `d98f370`, not one by one, on one 32-core machine.
+
+At 200,000/s of `tight-makers`, `327efd5` is within the earlier build's range of CPU time. [Performance](../docs/performance.md) has
+those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
+
+A closed loop of `clearing` (`--rate max`, 20 s, 1 million accounts) gave no usable comparison. The rate followed the time that the
+machine waited for its host's processors, and not the build:
+
+| Build | Transfers/s | Seconds of waiting for the host |
+|---|---|---|
+| `d98f370` | 721,000; 614,000; 504,000 | 164; 380; 264 |
+| `3e3058a` | 942,000; 454,000; 822,000 | 100; 379; 116 |
+
+The costs in availability and format are in each bug's entry, and in the [changelog](../CHANGELOG.md#breaking-changes-in-200).
