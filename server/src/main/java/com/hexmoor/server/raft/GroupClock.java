@@ -51,6 +51,9 @@ final class GroupClock {
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
 
+    /** This node's offset when isOwnClockWrong was last computed. */
+    private long classifiedOwnOffset;
+
     /** The highest offset that both peers have exceeded since this node's clock became the outlier. */
     private long maxLowerOffset = UNKNOWN_OFFSET;
 
@@ -117,7 +120,9 @@ final class GroupClock {
         if (!first.isSilent(nowMillis) && !second.isSilent(nowMillis)) {
             classifyOwnClock(ownOffset, first, second);
             lastCorrectionMillis = nowMillis;
-        } else if (isOwnClockWrong && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
+        } else if (isOwnClockWrong
+                && !isOwnJumpCorrected(ownOffset)
+                && live.getUpperOffset(nowMillis) != NO_UPPER_OFFSET) {
             long maxDriftMillis = (nowMillis - lastCorrectionMillis) / SLEW_INTERVAL_MILLIS;
             long correctedOffset = Math.max(live.lowerOffset, Math.min(live.upperOffset, groupOffset));
             if (Math.abs(correctedOffset - groupOffset) < MIN_JUMP_MILLIS + maxDriftMillis) {
@@ -138,8 +143,19 @@ final class GroupClock {
         boolean isOutlier = ownDistanceMillis > Math.max(ROUNDING_ERROR_MILLIS, peerDistanceMillis);
         maxLowerOffset = isOutlier ? Math.max(maxLowerOffset, lowerOffset) : UNKNOWN_OFFSET;
         minUpperOffset = isOutlier ? Math.min(minUpperOffset, upperOffset) : NO_UPPER_OFFSET;
-        boolean hasDrifted = maxLowerOffset > minUpperOffset + ROUNDING_ERROR_MILLIS;
-        isOwnClockWrong = isOutlier && (hasDrifted || ownDistanceMillis >= MIN_JUMP_MILLIS);
+        isOwnClockWrong = isOutlier && (hasOwnClockDrifted() || ownDistanceMillis >= MIN_JUMP_MILLIS);
+        classifiedOwnOffset = ownOffset;
+    }
+
+    private boolean hasOwnClockDrifted() {
+        return maxLowerOffset > minUpperOffset + ROUNDING_ERROR_MILLIS;
+    }
+
+    /** Whether ownOffset was set close to groupOffset since its classification. That corrects no oscillator drift. */
+    private boolean isOwnJumpCorrected(long ownOffset) {
+        return !hasOwnClockDrifted()
+                && Math.abs(ownOffset - classifiedOwnOffset) > ROUNDING_ERROR_MILLIS
+                && Math.abs(ownOffset - groupOffset) < MIN_JUMP_MILLIS;
     }
 
     private long findMedian(long ownOffset, ToLongFunction<PeerClock> getOffset) {

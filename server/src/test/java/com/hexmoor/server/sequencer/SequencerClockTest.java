@@ -175,6 +175,19 @@ class SequencerClockTest {
         checkBatchTime();
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 0, 3000", "-100, 0, -3000", "100, -8, 3000"})
+    void leaderWithCorrectedClockIgnoresDriftOfTheOnlyFollower(
+            long jumpMillis, long correctedOffsetMillis, long partsPerMillion) {
+        crashSecondFollowerWithLeaderOffset(jumpMillis);
+        group.getMachine(leader).setClockOffsetMillis(correctedOffsetMillis);
+        group.scheduler.runFor(5 * SECOND);
+
+        startDrift(firstFollower, partsPerMillion);
+
+        checkBatchTime();
+    }
+
     /** The leader sees the same samples as when its only follower starts to run slow. */
     @Test
     @ExpectedFailure("to be between")
