@@ -98,6 +98,11 @@ final class Proposer {
         return log.getLastIndex();
     }
 
+    /** Returns the state at the last index, which changes with each entry. The caller must not modify it. */
+    SequencerState getState() {
+        return state;
+    }
+
     LogSummary getSummary() {
         return state.getSummary();
     }

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Archive;
@@ -11,7 +12,10 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.wire.MessageType;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the log may lack operations that the archive has. Once all sequencers have restarted, only the archive
@@ -40,10 +44,14 @@ final class RollbackCheck {
     // The highest that any read has found, so that a later read cannot hide a conflict.
     private volatile long archivedPosition;
     private volatile long archivedLeaderPosition;
+    private final Map<Long, Long> archivedTokenVersionsByLogId = new ConcurrentHashMap<>();
 
     // An archivedLeaderPosition above both of these is from no earlier leader of this log, nor from this one.
     private volatile long positionAtElection;
     private volatile long lastWrittenPosition;
+
+    /** The state at the last index, or null unless this sequencer leads. */
+    private @Nullable SequencerState logEndState;
 
     private long nextQueryNanos;
 
@@ -74,6 +82,10 @@ final class RollbackCheck {
         lastWrittenPosition = position;
     }
 
+    void setLogEndState(@Nullable SequencerState state) {
+        logEndState = state;
+    }
+
     void markPassed() {
         hasPassed = true;
     }
@@ -89,6 +101,16 @@ final class RollbackCheck {
     }
 
     boolean isArchiveAhead() {
+        return isArchivedPositionAhead()
+                || (logEndState != null && hasNewerArchivedTokens(logEndState.getLogId(), logEndState.getTokens()));
+    }
+
+    /** A token command has no position, so only the table's version shows its loss. Any thread may call it. */
+    boolean hasNewerArchivedTokens(long logId, TokenTable tokens) {
+        return archivedTokenVersionsByLogId.getOrDefault(logId, 0L) > tokens.getVersion();
+    }
+
+    private boolean isArchivedPositionAhead() {
         return hasLaterLeaderUploaded() || archivedPosition > log.getLastPosition();
     }
 
@@ -120,6 +142,11 @@ final class RollbackCheck {
         long position = head.listOwners().isEmpty() ? ArchivedHistory.findLastTailPosition(store) : head.getPosition();
         archivedPosition = Math.max(archivedPosition, position);
         archivedLeaderPosition = Math.max(archivedLeaderPosition, head.getLeaderPosition());
+        ArchivedState leaderState = head.leaderState;
+        if (leaderState != null) {
+            archivedTokenVersionsByLogId.merge(
+                    leaderState.logId(), leaderState.tokens().getVersion(), Math::max);
+        }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
             hasArchiveAnswered = true;
         }
@@ -160,9 +187,12 @@ final class RollbackCheck {
 
     void addProblems(List<String> problems) {
         if (isArchiveAhead()) {
-            problems.add(
-                    "The archive reaches position " + archivedPosition + ", but the log ended at "
+            String conflict = isArchivedPositionAhead()
+                    ? "The archive reaches position " + archivedPosition + ", but the log ended at "
                             + positionAtElection
+                    : "The archive has token changes that the log lacks";
+            problems.add(
+                    conflict
                             + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
         } else if (isAwaitingArchive()) {
             problems.add(

@@ -243,6 +243,7 @@ public final class SequencerNode implements Node {
     private void updateProposer() {
         if (proposer != null && (!raft.isLeader() || proposer.getTerm() != raft.getTerm())) {
             proposer = null;
+            rollbackCheck.setLogEndState(null);
             gateways.setAdmitting(false);
             gateways.setProposer(null);
         }
@@ -252,6 +253,7 @@ public final class SequencerNode implements Node {
             rollbackCheck.onElected();
             archiver.onElected();
             proposer = new Proposer(runtime, raft, log, state);
+            rollbackCheck.setLogEndState(proposer.getState());
             gateways.setProposer(proposer);
         }
     }

@@ -173,7 +173,8 @@ public final class StateArchiver {
                     if (expected != null && head.versions.stream().allMatch(stored -> stored.isBefore(expected))) {
                         head = rollbackCheck.readHead(store, ArchiveHead::read);
                         if (head.listOwners().equals(List.of(version.logId()))
-                                && head.getPosition() <= version.position()) {
+                                && head.getPosition() <= version.position()
+                                && !rollbackCheck.hasNewerArchivedTokens(version.logId(), tokens)) {
                             writeVersion(store, head, version, createState(store, head, version, cluster, tokens));
                         }
                     }
@@ -198,7 +199,9 @@ public final class StateArchiver {
             throw new CorruptDataException("it holds another history of this cluster id, so nothing is uploaded;"
                     + " restore from it, or set another archive_url");
         }
-        if (rollbackCheck.isAwaitingArchive() || rollbackCheck.getArchivedPosition() > version.position()) {
+        if (rollbackCheck.isAwaitingArchive()
+                || rollbackCheck.getArchivedPosition() > version.position()
+                || rollbackCheck.hasNewerArchivedTokens(version.logId(), tokens)) {
             return;
         }
         ArchivedState state = createState(store, head, version, cluster, tokens);

@@ -3,11 +3,18 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.LayoutChanges;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,7 +25,8 @@ class UndetectedRollbackTest {
 
     private final StartedCluster cluster = new StartedCluster(Map.of("archive_url", "file:/archive"));
     private final Scheduler scheduler = cluster.context.getScheduler();
-    private final List<SimulatedMachine> machines = cluster.context.getCluster().getMachines();
+    private final List<SimulatedMachine> machines =
+            List.copyOf(cluster.context.getCluster().getMachines());
     private final SimulatedMachine nextLeader = cluster.getMachine("sequencer-1");
 
     @Test
@@ -37,22 +45,62 @@ class UndetectedRollbackTest {
     }
 
     @Test
+    @ExpectedFailure(PROMISE)
+    void rollbackOfAnArchivedLayoutChangeIsDetected() {
+        rollBackDisks(30 * SECOND, () -> {
+            var operator = new Reconfiguration(cluster.context, cluster.workload, 1);
+            operator.changeLayout(
+                    layout -> LayoutChanges.addNode(layout, "gateway-9", Role.GATEWAY, 0, "gateway-9", 7400), () -> {});
+            operator.requireFinished();
+            assertThat(cluster.context.getCluster().getMachines()).hasSize(machines.size() + 1);
+        });
+        requireNoAdmission();
+    }
+
+    @Test
+    void rollbackOfAnArchivedRevocationIsDetected() {
+        var created = (Reply.CreatedToken) sendRequest(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()));
+        rollBackDisks(
+                30 * SECOND,
+                () -> sendRequest(new Request.RevokeToken(created.token().id())));
+        requireNoAdmission();
+        assertThat(nextLeader.getStatus().problems())
+                .anyMatch(problem -> problem.contains("token changes that the log lacks"));
+    }
+
+    @Test
     void rollbackOfArchivedTransfersIsDetected() {
         rollBackDisks(30 * SECOND);
         requireNoAdmission();
     }
 
-    /** Stops all nodes delayNanos after the acknowledgement of the transfers that they lose. */
+    private Reply sendRequest(Request request) {
+        var replies = new ArrayList<Reply>();
+        cluster.workload.getAdmin().sendRequestWithRetries(request, replies::add);
+        assertThat(scheduler.runUntil(() -> !replies.isEmpty(), 5 * SECOND)).isTrue();
+        return replies.getFirst();
+    }
+
     private void rollBackDisks(long delayNanos) {
+        rollBackDisks(delayNanos, () -> {
+            cluster.submitTransfers(20);
+            cluster.requireFinished(SECOND);
+        });
+    }
+
+    /** Stops all nodes delayNanos after the acknowledgement of change, which they lose. */
+    private void rollBackDisks(long delayNanos, Runnable change) {
         scheduler.runFor(30 * SECOND);
         List<SimulatedDisk> oldDisks =
                 machines.stream().map(machine -> machine.getDisk().copy()).toList();
-        cluster.submitTransfers(20);
-        cluster.requireFinished(SECOND);
+        List<ClusterConfig> oldConfigs =
+                machines.stream().map(SimulatedMachine::getFileConfig).toList();
+        change.run();
         scheduler.runFor(delayNanos);
         for (int index = 0; index < machines.size(); index++) {
             machines.get(index).crash();
             machines.get(index).setDisk(oldDisks.get(index));
+            machines.get(index).setFileConfig(oldConfigs.get(index));
         }
     }
 
