@@ -120,6 +120,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
 | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
 | [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | A copy of a diverged replica outvoted the correct ones |
+| [corrected-leader-clock](corrected-leader-clock.md) | A leader with a corrected clock followed a follower's drift |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
 | [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
@@ -194,6 +195,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
 | [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
 | [rolled-back-cluster](rolled-back-cluster.md) | A rolled-back cluster paid twice while its archive was unreachable |
+| [rolled-back-revocation](rolled-back-revocation.md) | A rollback of all disks undid an archived revocation |
 | [s3-credential-failure](s3-credential-failure.md) | A failure of the S3 credentials stopped every replica |
 | [s3-prefix-policy](s3-prefix-policy.md) | Credentials for one prefix could not finish a restore |
 | [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
