@@ -201,6 +201,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
 | [scoped-import](scoped-import.md) | A row outside the scope left an import partly applied |
 | [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
+| [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
 | [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
@@ -222,6 +223,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
+| [unsynced-generation-marker](unsynced-generation-marker.md) | A crash and a later power loss made a replica rebuild |
 | [upgraded-local-archive](upgraded-local-archive.md) | A local cluster of 1.0.0 admitted nothing after its upgrade |
 | [upload-timeout](upload-timeout.md) | An upload's timeout closed a segment |
 | [verify-passed-a-diverged-replica](verify-passed-a-diverged-replica.md) | Under load, verify passed a diverged replica |

@@ -314,7 +314,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         workRequested = false;
         workCallCount++;
         long nowNanos = getNanoTime();
-        long delayNanos = Math.max(getNode().doWork(nowNanos), nowNanos) - nowNanos;
+        long delayNanos = Math.max(getMembership().doWork(nowNanos), nowNanos) - nowNanos;
         long deadlineNanos = scheduler.getNowNanos() + Math.clamp(delayNanos, 1, MAX_TIMER_NANOS);
         armTimer(deadlineNanos);
     }

@@ -44,6 +44,8 @@ public final class ReplicaDirectory {
         if (lastMarked.isEmpty()) {
             startGeneration();
         } else {
+            // A crash may have preceded the marker's sync.
+            disk.syncDirectory(root);
             hasEarlierGeneration = !listGenerationsBefore(generation).isEmpty();
             clearNextGeneration();
         }

@@ -34,6 +34,20 @@ class ReplicaDirectoryTest {
         assertThat(harness.getDisk().listDirectories("ledgers/USD")).containsExactly("history-2");
     }
 
+    @Test
+    void markerThatACrashLeftUnsyncedIsDurableAfterAStart() {
+        for (int seed = 0; seed < 20; seed++) {
+            var crashed = new ComponentHarness(seed, Map.of());
+            crashed.getDisk().open("ledgers/USD/generation-1").close();
+            assertThat(new ReplicaDirectory(crashed.getDisk(), "USD").hasLostMarker())
+                    .isFalse();
+
+            crashed.restartAfterPowerLoss();
+
+            assertThat(crashed.getDisk().list("ledgers/USD")).contains("generation-1");
+        }
+    }
+
     private void writeHistory(long endPosition) {
         var history = new History(harness.getRuntime(), directory.getDirectory(ReplicaPart.HISTORY), 0);
         history.appendMark(new LogCursor(endPosition, 0));
