@@ -133,7 +133,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     void start(Function<NodeRuntime, Node> nodeFactory) {
         ClientConnector connector = InProcessLink.createConnector(loop, this);
         var tokens = new TokenChecker(transport, self, connector, control);
-        var controlServer = new ControlServer(transport, this::getStatus, tokens);
+        var controlServer = new ControlServer(transport, this::getStatus, tokens, membership::isTokenRevoked);
         transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
         listenForClients(connector, new OperationsRoutes(transport, this::getStatus, metrics, tokens, control));
         log(

@@ -247,6 +247,11 @@ public final class Membership implements Node {
     }
 
     @Override
+    public boolean isTokenRevoked(String hash) {
+        return getNode().isTokenRevoked(hash);
+    }
+
+    @Override
     public void shutDown(Runnable onStopped) {
         getNode().shutDown(onStopped);
     }

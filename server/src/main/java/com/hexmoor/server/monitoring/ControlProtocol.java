@@ -12,7 +12,7 @@ final class ControlProtocol {
     /** Optionally, a layout version. The reply is a NodeStatus, and then the node's Layout if that is newer. */
     static final int GET_STATUS = 1;
 
-    /** To a gateway: the token as a string; the reply is the name of a TokenVerdict. */
+    /** To a gateway or sequencer: the token as a string; the reply is the name of a TokenVerdict. */
     static final int CHECK_TOKEN = 2;
 
     private ControlProtocol() {}

@@ -3,10 +3,14 @@ package com.hexmoor.server.monitoring;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.gateway.TokenSecrets;
+import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
 import com.hexmoor.server.process.net.ManagedLink;
 import com.hexmoor.server.process.net.Transport;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeStatus;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers the control requests of the other nodes that are not removed. */
@@ -14,8 +18,11 @@ public final class ControlServer implements ManagedLink.Listener {
     private final Transport transport;
     private final Supplier<NodeStatus> status;
     private final TokenChecker tokens;
+    private final Predicate<String> isHashRevoked;
 
-    public ControlServer(Transport transport, Supplier<NodeStatus> status, TokenChecker tokens) {
+    public ControlServer(
+            Transport transport, Supplier<NodeStatus> status, TokenChecker tokens, Predicate<String> isHashRevoked) {
+        this.isHashRevoked = isHashRevoked;
         this.transport = transport;
         this.status = status;
         this.tokens = tokens;
@@ -38,11 +45,17 @@ public final class ControlServer implements ManagedLink.Listener {
                 link.send(reply);
             }
             case ControlProtocol.CHECK_TOKEN ->
-                tokens.checkLocally(request.readString())
+                checkToken(request.readString())
                         .thenAcceptAsync(
                                 verdict -> link.send(reply.writeString(verdict.name())), transport.getLoop()::post);
             default -> link.close();
         }
+    }
+
+    private CompletableFuture<TokenVerdict> checkToken(String token) {
+        return isHashRevoked.test(TokenSecrets.hashSecret(token))
+                ? CompletableFuture.completedFuture(TokenVerdict.INVALID)
+                : tokens.checkLocally(token);
     }
 
     @Override

@@ -21,7 +21,8 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
- * Checks the tokens of metrics and status requests. Only gateways hold the token table, so another node asks one.
+ * Checks the tokens of metrics and status requests. Gateways accept or refuse them. While none answers, the sequencers
+ * still report revocations.
  */
 public final class TokenChecker {
     enum TokenVerdict {
@@ -71,6 +72,9 @@ public final class TokenChecker {
             return TokenVerdict.INVALID;
         }
         TokenVerdict verdict = self.role() == Role.GATEWAY ? checkLocally(token).join() : askGateways(token);
+        if (verdict == TokenVerdict.UNKNOWN && isRevokedAtAnySequencer(token)) {
+            verdict = TokenVerdict.INVALID;
+        }
         return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, System.nanoTime());
     }
 
@@ -108,19 +112,29 @@ public final class TokenChecker {
         return verdict.completeOnTimeout(TokenVerdict.UNKNOWN, ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    private boolean isRevokedAtAnySequencer(String token) {
+        List<CompletableFuture<TokenVerdict>> answers = cluster.get().findNodes(Role.SEQUENCER).stream()
+                .map(sequencer -> askNode(sequencer, token))
+                .toList();
+        return answers.stream().anyMatch(answer -> answer.join() == TokenVerdict.INVALID);
+    }
+
+    private CompletableFuture<TokenVerdict> askNode(NodeConfig node, String token) {
+        return sendRequest
+                .apply(
+                        node.index(),
+                        new ByteWriter().writeByte(ControlProtocol.CHECK_TOKEN).writeString(token))
+                .thenApply(reply -> TokenVerdict.valueOf(reply.readString()))
+                .orTimeout(ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> TokenVerdict.UNKNOWN);
+    }
+
     private TokenVerdict askGateways(String token) {
         List<NodeConfig> gateways = cluster.get().findNodes(Role.GATEWAY);
         int start = firstGateway;
-        ByteWriter request =
-                new ByteWriter().writeByte(ControlProtocol.CHECK_TOKEN).writeString(token);
         for (int attempt = 0; attempt < Math.min(gateways.size(), MAX_ASKED_GATEWAYS); attempt++) {
             NodeConfig gateway = gateways.get((start + attempt) % gateways.size());
-            TokenVerdict verdict = sendRequest
-                    .apply(gateway.index(), request)
-                    .thenApply(reply -> TokenVerdict.valueOf(reply.readString()))
-                    .orTimeout(ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                    .exceptionally(_ -> TokenVerdict.UNKNOWN)
-                    .join();
+            TokenVerdict verdict = askNode(gateway, token).join();
             if (verdict != TokenVerdict.UNKNOWN) {
                 return verdict;
             }

@@ -30,6 +30,11 @@ public interface Node {
 
     NodeStatus getStatus();
 
+    /** Returns whether this node's log has a committed revocation of the token whose secret has hash. */
+    default boolean isTokenRevoked(String hash) {
+        return false;
+    }
+
     /** Starts a graceful stop; the node runs onStopped when the process may exit. */
     default void shutDown(Runnable onStopped) {
         onStopped.run();

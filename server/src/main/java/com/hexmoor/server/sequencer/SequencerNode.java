@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.chunks.MessageAssembler;
@@ -152,6 +153,12 @@ public final class SequencerNode implements Node {
             callback.run();
         }
         return deadlineNanos;
+    }
+
+    @Override
+    public boolean isTokenRevoked(String hash) {
+        Token token = committedState.getTokens().findByHash(hash);
+        return token != null && token.revoked();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
 import com.hexmoor.server.config.Topology;
+import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.monitoring.ClusterStatus;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -60,6 +61,24 @@ class HttpServerTest {
         nodes.stop(gateway);
         assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
         assertThat(sendGet(0, "/metrics", "other")).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void sequencerReportsARevocationDuringAGatewayOutage() throws Exception {
+        nodes.start(0);
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        assertThat(sendGetUntilChecked(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
+        nodes.start(nodes.getNode(1), new RecordingNode() {
+            @Override
+            public boolean isTokenRevoked(String hash) {
+                return hash.equals(TokenSecrets.hashSecret("revoked"));
+            }
+        });
+
+        nodes.stop(gateway);
+
+        assertThat(sendGetUntilChecked(0, "/metrics", "revoked")).startsWith("HTTP/1.1 401");
+        assertThat(sendGet(0, "/metrics", TestNodes.VALID_TOKEN)).startsWith("HTTP/1.1 200");
     }
 
     @Test

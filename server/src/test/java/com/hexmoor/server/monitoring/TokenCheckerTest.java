@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class TokenCheckerTest {
+    private static final int NO_NODE = -1;
+
     private ClusterConfig cluster = createCluster(1);
 
     @Test
@@ -53,24 +56,31 @@ class TokenCheckerTest {
     }
 
     @Test
-    @ExpectedFailure("the verdict on a revoked token")
     void tokenRevokedJustBeforeAGatewayOutageIsRefused() {
-        checkRevocationBeforeOutage(false);
+        checkRevocationBeforeOutage(
+                false, cluster.findNodes(Role.SEQUENCER).getLast().index());
+    }
+
+    @Test
+    @ExpectedFailure("the verdict on a revoked token")
+    void isolatedNodeRefusesATokenRevokedJustBefore() {
+        checkRevocationBeforeOutage(false, NO_NODE);
     }
 
     @Test
     void revokedTokenThatWasUsedBeforeAGatewayOutageIsRefused() {
-        checkRevocationBeforeOutage(true);
+        checkRevocationBeforeOutage(true, NO_NODE);
     }
 
-    private void checkRevocationBeforeOutage(boolean isUsedAfterRevocation) {
+    private void checkRevocationBeforeOutage(boolean isUsedAfterRevocation, int reachableNode) {
+        var hasOutage = new AtomicBoolean();
         var gatewayVerdict = new AtomicReference<>(TokenVerdict.READS_LOG);
         var checker = new TokenChecker(
                 () -> cluster,
                 Runnable::run,
                 cluster.nodes().getFirst(),
                 null,
-                (_, _) -> gatewayVerdict.get() == TokenVerdict.UNKNOWN
+                (node, _) -> hasOutage.get() && node != reachableNode
                         ? CompletableFuture.failedFuture(new IOException("refused"))
                         : CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
                                 .writeString(gatewayVerdict.get().name())
@@ -80,7 +90,7 @@ class TokenCheckerTest {
         if (isUsedAfterRevocation) {
             assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
         }
-        gatewayVerdict.set(TokenVerdict.UNKNOWN);
+        hasOutage.set(true);
 
         assertThat(checker.check("token"))
                 .as("the verdict on a revoked token")

@@ -11,6 +11,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -84,6 +85,18 @@ class SequencerLimitsTest {
         TokenTable table = group.gateways.getFirst().client.getTokenTable();
         assertThat(table.getTokens()).hasSize(TokenTable.RETAINED_REVOCATION_COUNT + 2);
         assertThat(table.findByHash(SequencerGroup.ADMIN_HASH).revoked()).isTrue();
+    }
+
+    @Test
+    void reportsOnlyRevokedTokensAsRevoked() {
+        var group = new SequencerGroup(1, Map.of());
+
+        rotateAdminTokens(group, 2);
+
+        Node leader = group.getMachine(group.findLeader()).getRunningProcess().getNode();
+        assertThat(List.of("hash1", "hash2", "unknown"))
+                .filteredOn(leader::isTokenRevoked)
+                .containsExactly("hash1");
     }
 
     @Test
