@@ -77,8 +77,8 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
           runbook: docs/operations.md#a-full-disk
       - alert: HexmoorArchiveLagging
-        expr: min by (ledger) (hexmoor_replica_archive_lag_seconds) > 120 or min by (ledger) (hexmoor_replica_id_unarchived_files and hexmoor_replica_archive_lag_seconds) > 64
-        for: 5m
+        expr: min by (ledger) (hexmoor_replica_archive_lag_seconds) > 60 or min by (ledger) (hexmoor_replica_id_unarchived_files and hexmoor_replica_archive_lag_seconds) > 64
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The archive of ledger {{ $labels.ledger }} lags."
@@ -119,7 +119,7 @@ groups:
           summary: "An id check of ledger {{ $labels.ledger }} waits for the archive or the disk."
           runbook: docs/operations.md#warnings
       - alert: HexmoorDiskRunningOut
-        expr: hexmoor_disk_days_left < 7 unless on (instance) max by (instance) (hexmoor_replica_archive_lag_seconds) <= 120
+        expr: hexmoor_disk_days_left < 7 unless on (instance) max by (instance) (hexmoor_replica_archive_lag_seconds) <= 60
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -17,4 +17,3 @@ the check against the archive; as a leader it still skips that check.
 **Still open,** each with an expected failure and no attempt at a fix:
 
 - Such a leader admits on a rolled-back log (`UndetectedRollbackTest.leaderWithoutAnArchiveUrlDetectsARollback`). Refusing whenever a peer has an archive would halt the log while a rolling restart adds `archive_url`.
-- A replica warns of a lag only above 120 s (`CapacityWarningsTest.warnsOfABackupThatIsOverAMinuteOld`). Its figure is an upper bound that, by reading, spans two rounds of up to 30 s each on the third replica, so a limit of 60 s could warn with a healthy archive.

@@ -12,10 +12,10 @@ damaged tail through overlapping ones. A segment counts through its last record,
 
 **Rejected, not built.** Listing again only after a missing tail: one listing of a directory can miss both a tail and its replacement.
 
-**Limit.** A deleted last tail leaves no name, and looks like a ledger that uploaded late. `restore` then prints that ledger and both positions, and exits 0.
+**The first fix missed** a deleted last tail, which leaves no name and looks like a late upload. Each round now records the position that the archive has reached in
+`ledgers/CODE/end-position`, which `restore` reads before it lists. The sequencers' position cannot serve for that, because it is usually ahead in a healthy archive.
+An archive of an earlier build gets the record in the first round after the upgrade.
 
-**Cost.** A second listing of each ledger.
+**Cost.** A second listing of each ledger. Each replica reads one small object a round, and one writes it if the position has moved.
 
-**Test.** `ArchivedHistoryTest`.
-
-`RestoreCommandTest.lostLastTailNeedsConsent` shows the limit, and is expected to fail.
+**Tests.** `ArchivedHistoryTest` and `RestoreCommandTest.lostLastTailNeedsConsent`.

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 final class CapacityWarnings {
     static final long SAMPLE_INTERVAL_NANOS = 10_000_000_000L;
 
-    private static final long MAX_ARCHIVE_LAG_NANOS = 120_000_000_000L;
+    private static final long MAX_ARCHIVE_LAG_NANOS = 60_000_000_000L;
     private static final long MAX_CHECK_DELAY_NANOS = 5_000_000_000L;
     private static final int MAX_UNARCHIVED_ID_FILES = 64;
     /** A sample's cold checks count as many above this number, and above a tenth of its operations. */

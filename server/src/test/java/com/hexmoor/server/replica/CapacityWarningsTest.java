@@ -4,7 +4,6 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.replica.CapacityWarnings.LedgerFigures;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +47,6 @@ class CapacityWarningsTest {
     }
 
     @Test
-    @ExpectedFailure("the warnings about a backup that is 90 s old")
     void warnsOfABackupThatIsOverAMinuteOld() {
         assertThat(warnings.listWarnings(List.of(new LedgerFigures("USD", 90 * SECOND, 0, 0, 0, 0, 0)), 100, 0))
                 .as("the warnings about a backup that is 90 s old")

@@ -29,8 +29,8 @@ class ArchiveOutageTest {
 
     @Test
     void statusWarnsForTheLengthOfAnArchiveOutage() {
-        assertThat(collectWarningsAfter(1, 60)).isEmpty();
-        assertThat(collectWarningsAfter(1, 70)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
+        assertThat(collectWarningsAfter(1, 50)).isEmpty();
+        assertThat(collectWarningsAfter(1, 12)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
         assertThat(collectWarningsAfter(0, 60)).isEmpty();
     }
 

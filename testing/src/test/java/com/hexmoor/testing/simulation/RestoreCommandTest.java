@@ -165,7 +165,6 @@ class RestoreCommandTest {
     }
 
     @Test
-    @ExpectedFailure("restored at position")
     void lostLastTailNeedsConsent() throws IOException {
         String key = OBJECTS.keySet().stream()
                 .filter(name -> name.startsWith("ledgers/USD/tails/"))

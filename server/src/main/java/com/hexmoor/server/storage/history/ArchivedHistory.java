@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * ledgers/CODE/history/NUMBER_DIVIDED_BY_4096/NUMBER.segment, .segment.receipt, .marks and .summary
  * ledgers/CODE/tails/AFTER_POSITION-LAST_POSITION
+ * ledgers/CODE/end-position
  * </pre>
  */
 public final class ArchivedHistory {
@@ -42,7 +43,7 @@ public final class ArchivedHistory {
     record Tail(long afterPosition, long lastPosition) {}
 
     /**
-     * The archive holds every record through end, and has objects that reach listedPosition.
+     * The archive holds every record through end, and has or had objects that reach listedPosition.
      *
      * @param damage why end is before listedPosition, or null if it is not
      */
@@ -53,6 +54,7 @@ public final class ArchivedHistory {
 
     private final String segmentDirectory;
     private final String tailDirectory;
+    private final String endPositionKey;
 
     // The state of readRecords.
     private long segmentCount = -1;
@@ -63,6 +65,7 @@ public final class ArchivedHistory {
         this.objects = objects;
         segmentDirectory = "ledgers/" + ledgerCode + "/history/";
         tailDirectory = "ledgers/" + ledgerCode + "/tails/";
+        endPositionKey = "ledgers/" + ledgerCode + "/end-position";
     }
 
     /** Creates a reader of the same history for another thread, without listing the segments again. */
@@ -70,6 +73,7 @@ public final class ArchivedHistory {
         objects = other.objects;
         segmentDirectory = other.segmentDirectory;
         tailDirectory = other.tailDirectory;
+        endPositionKey = other.endPositionKey;
         segmentCount = other.segmentCount;
         segmentsEndPosition = other.segmentsEndPosition;
     }
@@ -119,13 +123,15 @@ public final class ArchivedHistory {
      * @param knownPosition the caller has the records through this position from other objects
      */
     public Extent findExtent(long knownPosition) {
+        // It is written after the objects that reach it, so it is read before they are listed.
+        long recordedPosition = readEndPosition();
         var marks = new HashMap<Tail, LogCursor>();
         List<Tail> previousTails = null;
         for (int count = 0; count < MAX_LISTING_COUNT; count++) {
             // Tails are deleted after their segments are uploaded, so they are listed first.
             List<Tail> tails = listTails();
             findSegments();
-            Extent extent = readExtent(tails, marks, Math.max(knownPosition, segmentsEndPosition));
+            Extent extent = readExtent(tails, marks, Math.max(knownPosition, segmentsEndPosition), recordedPosition);
             // One listing of a directory can miss both a tail and its replacement.
             if (previousTails != null
                     && (tails.equals(previousTails)
@@ -137,8 +143,21 @@ public final class ArchivedHistory {
         throw createListingFailure();
     }
 
+    /** Records that the archive has reached position, which distinguishes a lost last object from a late upload. */
+    void recordEndPosition(long position) {
+        if (position > readEndPosition()) {
+            ChecksummedObjects.write(objects, endPositionKey, new ByteWriter().writeVarint(position));
+        }
+    }
+
+    /** Returns 0 if the record is missing or damaged. */
+    private long readEndPosition() {
+        ByteReader stored = ChecksummedObjects.read(objects, endPositionKey);
+        return stored == null ? 0 : stored.readVarint();
+    }
+
     /** Finds the longest chain of intact tails. marks has the last mark of each tail that was read before. */
-    private Extent readExtent(List<Tail> tails, Map<Tail, LogCursor> marks, long startPosition) {
+    private Extent readExtent(List<Tail> tails, Map<Tail, LogCursor> marks, long startPosition, long recordedPosition) {
         var candidates = new ArrayList<>(tails);
         var unreadableKeys = new ArrayList<String>();
         LogCursor end = startPosition == 0 ? LogCursor.START : new LogCursor(startPosition, 0);
@@ -154,7 +173,7 @@ public final class ArchivedHistory {
                 end = mark;
             }
         }
-        long listedPosition = Math.max(startPosition, getLastPosition(tails));
+        long listedPosition = Math.max(Math.max(startPosition, recordedPosition), getLastPosition(tails));
         String cause = unreadableKeys.isEmpty()
                 ? "no object in " + tailDirectory + " or " + segmentDirectory + " follows position " + end.position()
                 : "the archive objects " + unreadableKeys + " are missing or damaged";

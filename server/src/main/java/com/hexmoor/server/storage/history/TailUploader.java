@@ -4,10 +4,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.BackgroundQueue;
+import com.hexmoor.server.sequencer.StateLag;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +36,12 @@ final class TailUploader {
     /** The mark that the current round uploads through, once it is decided. */
     private @Nullable LogCursor target;
 
-    private long targetNanos;
     private long previousTargetPosition;
-    private long previousTargetNanos;
     private long nextRoundNanos;
     private boolean isBusy;
 
     private long archivedPosition;
-
-    /** The archive holds every record that this replica had at this time. */
-    private long completeNanos;
+    private final StateLag lag = new StateLag();
 
     TailUploader(ArchiveContext context, SegmentUploader segments, BackgroundQueue queue, ByteWriter buffer) {
         this.buffer = buffer;
@@ -52,23 +50,20 @@ final class TailUploader {
         this.queue = queue;
         archive = context.archive;
         maxObjectBytes = Math.clamp(context.runtime.getMemoryBytes() / 256, 1 << 10, 1 << 20);
-        completeNanos = context.runtime.getNanoTime();
-        nextRoundNanos = completeNanos + context.runtime.getRandom().nextLong(context.intervalNanos);
+        nextRoundNanos =
+                context.runtime.getNanoTime() + context.runtime.getRandom().nextLong(context.intervalNanos);
     }
 
     /** Returns an upper bound on the age of the oldest record that the archive lacks. */
     long getLagNanos(long nowNanos) {
-        return archivedPosition >= context.history.getEndPosition() ? 0 : nowNanos - completeNanos;
+        return TimeUnit.SECONDS.toNanos(lag.getLagSeconds(nowNanos));
     }
 
     long doWork(long nowNanos, long decidedPosition) {
+        lag.recordPositions(context.history.getEndPosition(), archivedPosition, nowNanos);
         if (target == null && nowNanos >= nextRoundNanos) {
             nextRoundNanos = nowNanos + context.intervalNanos + context.getRank() * context.intervalNanos / 4;
-            if (archivedPosition >= context.history.getEndPosition()) {
-                completeNanos = nowNanos;
-            }
             target = context.history.tail.getMark();
-            targetNanos = nowNanos;
         }
         if (target != null && !isBusy && decidedPosition >= target.position()) {
             startRound(target);
@@ -84,7 +79,11 @@ final class TailUploader {
         int sample = context.runtime.getRandom().nextInt(Integer.MAX_VALUE);
         context.compute(
                 queue,
-                scanner -> runRound(scanner, uploaded.lastPosition(), through, takeoverPosition, sample),
+                scanner -> {
+                    long endPosition = runRound(scanner, uploaded.lastPosition(), through, takeoverPosition, sample);
+                    archive.recordEndPosition(endPosition);
+                    return endPosition;
+                },
                 endPosition -> finishRound(endPosition, through.position()),
                 () -> {
                     isBusy = false;
@@ -95,11 +94,13 @@ final class TailUploader {
 
     private void finishRound(long endPosition, long targetPosition) {
         archivedPosition = endPosition;
-        if (endPosition >= previousTargetPosition) {
-            completeNanos = Math.max(completeNanos, endPosition >= targetPosition ? targetNanos : previousTargetNanos);
+        long nowNanos = context.runtime.getNanoTime();
+        lag.recordPositions(context.history.getEndPosition(), archivedPosition, nowNanos);
+        if (getLagNanos(nowNanos) > context.intervalNanos * 3 / 2) {
+            // The lag grows until the next round, even if another replica takes over meanwhile.
+            nextRoundNanos = Math.min(nextRoundNanos, nowNanos + context.intervalNanos / 2);
         }
         previousTargetPosition = targetPosition;
-        previousTargetNanos = targetNanos;
         target = null;
         isBusy = false;
     }

@@ -1,0 +1,37 @@
+package com.hexmoor.server.storage.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.sequencer.StateLag;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test adds one position a second, so a difference of positions is an age. */
+class ArchiveLagTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void lagBoundsTheAgeAndStaysUnderAMinuteDuringATakeover(int seed) {
+        var replicas = new ArchivingReplicas(seed, Map.of("archive_interval_millis", "15000"));
+        for (int second = 1; second <= 300; second++) {
+            replicas.appendToAll(second);
+            replicas.runFor(1);
+            if (second == 100) {
+                replicas.machines.get(0).crash();
+            }
+            long ageSeconds = second - replicas.openArchive().findEnd().position();
+            assertThat(replicas.readMetric(2, "replica_archive_lag_seconds")).isBetween(ageSeconds - 1.0, 59.0);
+        }
+    }
+
+    @Test
+    void lagStaysHighWhileTheArchiveCatchesUpAfterALongOutage() {
+        var lag = new StateLag();
+        for (int second = 1; second <= 1000; second++) {
+            lag.recordPositions(second, second < 1000 ? 0 : 500, TimeUnit.SECONDS.toNanos(second));
+        }
+        assertThat(lag.getLagSeconds(TimeUnit.SECONDS.toNanos(1000))).isGreaterThanOrEqualTo(499);
+    }
+}
