@@ -19,7 +19,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `ArchivedState` | Under a leader of the previous release, a restore can miss a revocation until an upgraded follower uploads the state. |
 | The previous release's `restore` | It does not carry `hash_secret`, and was not run on an archive that both releases wrote. |
 | `StatusClient` | It takes the first answer, which an isolated gateway gives soonest, and would then report no leader and lost majorities. |
-| `AccountFile` | Above 65,536 rows, the conflict that an import reports may not be the first in the file. |
 
 ## Possible crash or hang
 
@@ -35,14 +34,12 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Ids of format version 2 | Those of the open partitions are never sealed, so their old retries may be sequenced and stall in an archive outage. |
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
 | Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
-| `HttpConnection` | A revoked token's HTTP connections stay open and keep their principal's slots. A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
+| `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | `ledger add` | Seen once: it was not refused although the accounts then exceeded their share of the heap. The command had not returned after 20 s, and openings were refused. |
 | `cluster start` | Setting another `file:` archive on a cluster that has one creates no directory for it. |
-| HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread, and their refusals reserve no memory. |
+| HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
-| `UnfinishedLines` | After one unfinished line, `submit` keeps every later line of its ledgers in memory. |
 | `log export --follow` | It retries a wrong CA or host name without end. |
-| `AccountCsvReader` | Seen once: a title with a ledger code and two numbers is refused as an account row. |
 
 ## Not tried on real processes
 

@@ -27,6 +27,7 @@ final class AccountCsvReader {
     private static final int MAX_ROW_CHARACTERS = 1 << 20;
     private static final String EXPECTED_HEADER = "ledger,account,opening_balance,overdraft_limit";
 
+    private static final Pattern DOTTED_DATE = Pattern.compile("[0-9]{1,4}\\.[0-9]{1,2}\\.[0-9]{1,4}");
     private static final Pattern LIMIT_NAME = Pattern.compile("limit(?!ed)|overdraft|credit_?line");
     private static final Pattern STATE_NAME = Pattern.compile(
             "status|(?<!e)state(?!ment)|frozen|freeze|closed|locked|suspend|active|disabled|enabled|dormant");
@@ -164,6 +165,7 @@ final class AccountCsvReader {
         return ledgerCount
                         + values.stream()
                                 .filter(ShiftDetector.NUMBER.asMatchPredicate())
+                                .filter(DOTTED_DATE.asMatchPredicate().negate())
                                 .count()
                 >= 3;
     }

@@ -87,6 +87,8 @@ public final class AccountOpener {
         @Nullable
         String firstFailure;
 
+        private long firstFailureTag;
+
         @Override
         public void onOutcome(long tag, int outcome, long position, long timeMillis) {
             if (outcome == Outcome.COMMITTED) {
@@ -108,8 +110,10 @@ public final class AccountOpener {
             answers.release();
         }
 
+        /** Keeps the failure with the lowest tag, because openings need not be added in the order of their tags. */
         private void recordFailure(long tag, ResultCode code, String message) {
-            if (firstFailure == null) {
+            if (firstFailure == null || (tag < firstFailureTag && !isStopped)) {
+                firstFailureTag = tag;
                 firstFailure = describeTag.apply(tag) + ": " + code + ": " + message;
             }
         }

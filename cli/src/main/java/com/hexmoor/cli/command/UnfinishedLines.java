@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * because it could be rejected permanently for lack of their effect. A repeat of such a line takes its turn.
  */
 final class UnfinishedLines {
+    /** Further unfinished lines are not remembered by id, so their ledgers stay stopped until the command ends. */
+    static final int MAX_LINE_COUNT = 100_000;
+
     private record Key(@Nullable TransferId id, List<String> ledgers) {}
 
     private static final class Line {
@@ -34,11 +37,20 @@ final class UnfinishedLines {
             this.lineNumber = lineNumber;
             this.code = code;
         }
+
+        HexmoorException createRefusal(String ledger, String remedy) {
+            return new HexmoorException(
+                    code == ResultCode.TIMEOUT ? ResultCode.LEDGER_UNAVAILABLE : code,
+                    "line " + lineNumber + " precedes it on ledger " + ledger + " and has no final result; " + remedy);
+        }
     }
 
     private final BiFunction<LedgerOperation, Runnable, CompletableFuture<Result>> submitOperation;
     private final Map<Key, Line> linesByKey = new HashMap<>();
     private final Map<String, NavigableMap<Long, Line>> linesByLedger = new HashMap<>();
+
+    /** By ledger, the first unfinished line above MAX_LINE_COUNT. */
+    private final Map<String, Line> firstDroppedLines = new HashMap<>();
 
     /** submitOperation takes an operation and its attempt check. */
     UnfinishedLines(BiFunction<LedgerOperation, Runnable, CompletableFuture<Result>> submitOperation) {
@@ -63,7 +75,7 @@ final class UnfinishedLines {
     }
 
     private synchronized void checkAttempt(long lineNumber, Key key) {
-        if (linesByKey.isEmpty()) {
+        if (linesByKey.isEmpty() && firstDroppedLines.isEmpty()) {
             return;
         }
         Line original = linesByKey.get(key);
@@ -71,11 +83,12 @@ final class UnfinishedLines {
         for (String ledger : key.ledgers()) {
             for (Line earlier : getLines(ledger).headMap(firstLineNumber).values()) {
                 if (earlier.repeatLineNumber > lineNumber) {
-                    throw new HexmoorException(
-                            earlier.code == ResultCode.TIMEOUT ? ResultCode.LEDGER_UNAVAILABLE : earlier.code,
-                            "line " + earlier.lineNumber + " precedes it on ledger " + ledger
-                                    + " and has no final result; submit that line again first");
+                    throw earlier.createRefusal(ledger, "submit that line again first");
                 }
+            }
+            Line dropped = firstDroppedLines.get(ledger);
+            if (dropped != null && dropped.lineNumber < firstLineNumber) {
+                throw dropped.createRefusal(ledger, "submit the file again");
             }
         }
         if (original != null) {
@@ -84,7 +97,12 @@ final class UnfinishedLines {
     }
 
     private synchronized void recordResult(long lineNumber, Key key, ResultCode code) {
-        if (code.isRetryable()) {
+        if (code.isRetryable() && linesByKey.size() >= MAX_LINE_COUNT && !linesByKey.containsKey(key)) {
+            var line = new Line(lineNumber, code);
+            key.ledgers()
+                    .forEach(ledger -> firstDroppedLines.merge(
+                            ledger, line, (other, _) -> other.lineNumber < lineNumber ? other : line));
+        } else if (code.isRetryable()) {
             Line line = linesByKey.computeIfAbsent(key, _ -> new Line(lineNumber, code));
             line.repeatLineNumber = Long.MAX_VALUE;
             key.ledgers().forEach(ledger -> getLines(ledger).put(line.lineNumber, line));

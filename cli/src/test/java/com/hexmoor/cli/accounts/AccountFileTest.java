@@ -162,6 +162,12 @@ class AccountFileTest {
     }
 
     @Test
+    void dateInATitleIsNotAnAmount() throws IOException {
+        assertThat(readOpenings(new StringReader("Balances,USD,31.12.2026,2\n" + CLEAN_FILE)))
+                .isEqualTo(readOpenings(new StringReader(CLEAN_FILE)));
+    }
+
+    @Test
     void strayQuotesDoNotGiveAnAccountTheNextRowsBalance() {
         String text = "ledger,account,name,balance,overdraft_limit\nUSD,1,\",5,0\nUSD,2,\",700,0\n";
         assertThatIllegalArgumentException()

@@ -79,6 +79,23 @@ class UnfinishedLinesTest {
         assertThat(third.trySend()).isFalse();
     }
 
+    @Test
+    void linesAboveTheLimitAreDroppedAndStillNotOvertaken() {
+        int limit = UnfinishedLines.MAX_LINE_COUNT;
+        for (int id = 1; id <= limit + 1; id++) {
+            submitTransfer(id, "USD").failWith(ResultCode.OVERLOADED);
+        }
+        for (int id = 1; id <= limit; id++) {
+            Call repeat = submitTransfer(id, "USD");
+            assertThat(repeat.trySend()).isTrue();
+            repeat.result().complete(Result.fromOutcome(null, Outcome.COMMITTED, id, 0));
+        }
+
+        assertThat(submitTransfer(limit + 1, "USD").trySend()).isFalse();
+        assertThat(submitTransfer(limit + 2, "USD").trySend()).isFalse();
+        assertThat(submitTransfer(limit + 3, "EUR").trySend()).isTrue();
+    }
+
     private Call submitTransfer(long id, String ledger) {
         var _ = lines.submitLine(calls.size() + 1L, Transfer.of(TransferId.of(id), ledger, 1, 2, 1));
         return calls.getLast();

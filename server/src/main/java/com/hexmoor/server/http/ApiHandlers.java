@@ -19,7 +19,9 @@ import com.hexmoor.protocol.json.RequestJson;
 import com.hexmoor.protocol.model.Account;
 import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.HexmoorException;
+import com.hexmoor.protocol.model.LedgerCodes;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.StatementQuery;
@@ -94,7 +96,12 @@ final class ApiHandlers {
                 operations.add(valid.operation());
             }
         }
-        request.exchange().reserveAdditionalBytes(REFUSAL_BYTES * (elements.size() - operations.size()));
+        LedgerCodes ledgers = request.client().getLedgers();
+        long encodableCount = operations.stream()
+                .filter(operation -> OperationMapper.listLedgerCodes(operation).stream()
+                        .allMatch(code -> ledgers.findIndex(code) >= 0))
+                .count();
+        request.exchange().reserveAdditionalBytes(REFUSAL_BYTES * (elements.size() - encodableCount));
         return request.respondWithElements(elements.size(), request.client().submitAll(operations), (json, results) -> {
             Iterator<Result> submitted = results.iterator();
             json.writeArrayField(

@@ -75,6 +75,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing a socket with unread input resets it, which can destroy the response before the client reads it. */
     private boolean closesAfterBody;
 
+    private boolean hasPrincipal;
     private boolean isDraining;
     private boolean isLingering;
     private boolean hasDroppedMessages;
@@ -325,6 +326,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         channel.writeAndFlush(response).addListener(write -> {
             answered.releaseMemory();
+            if (hasPrincipal && answered.isAnonymous()) {
+                // Requests without a valid token would otherwise keep a principal's slot after a revocation.
+                ConnectionTable.setOwner(channel, ConnectionTable.ANONYMOUS);
+            }
+            hasPrincipal = !answered.isAnonymous();
             state = State.IDLE;
             closesAfterBody = !keepAlive || isDraining;
             if (awaitsContinue || !write.isSuccess()) {

@@ -79,6 +79,10 @@ public final class HttpExchange {
         reservation = resources.budget.createReservation(principal);
     }
 
+    boolean isAnonymous() {
+        return principal.equals(ConnectionTable.ANONYMOUS);
+    }
+
     /** Sets the memory that this request holds until its response is written, or throws with overloaded. */
     private void reserveBytes(long byteCount) {
         if (!reservation.tryResize(byteCount > BufferBudget.UNRESERVED_BYTES ? byteCount : 0)) {

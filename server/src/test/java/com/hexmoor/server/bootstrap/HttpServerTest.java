@@ -1,6 +1,7 @@
 package com.hexmoor.server.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
 import com.hexmoor.server.config.Topology;
@@ -11,8 +12,10 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +115,37 @@ class HttpServerTest {
         String requests = formatHead(TestNodes.VALID_TOKEN, "Content-Length: " + body.length()) + body + HEALTH_REQUEST;
 
         assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests))).containsExactly("429", "200");
+    }
+
+    @Test
+    void reservesTheRefusalsOfUnknownLedgers() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        String body = "{\"accounts\":[" + String.join(",", Collections.nCopies(200, "{\"ledger\":\"X\",\"account\":1}"))
+                + "]}";
+        String head = formatHead(TestNodes.VALID_TOKEN, "Content-Length: " + body.length());
+        String requests = head.replace("transfers", "accounts") + body + HEALTH_REQUEST;
+
+        assertThat(listStatusCodes(exchange(TestNodes.GATEWAY, requests))).containsExactly("429", "200");
+    }
+
+    @Test
+    void requestWithoutAValidTokenReleasesThePrincipalsSlot(@TempDir Path otherDirectory) throws Exception {
+        nodes = new TestNodes(otherDirectory, Topology.LOOPBACK_HOST, Map.of("max_client_connections", "2"));
+        nodes.start(TestNodes.GATEWAY);
+        try (Socket revoked = sendText(
+                        TestNodes.GATEWAY,
+                        formatPost(20)
+                                + formatHead("wrong", "Content-Length: 0").repeat(2));
+                var responses = new Scanner(revoked.getInputStream(), StandardCharsets.UTF_8)) {
+            assertThat(responses.findAll("HTTP/1.1 401").limit(2).count()).isEqualTo(2);
+            try (Socket _ = sendText(TestNodes.GATEWAY, "")) {
+                assertThat(exchange(TestNodes.GATEWAY, HEALTH_REQUEST)).startsWith("HTTP/1.1 200");
+            }
+
+            assertThatCode(() -> readText(revoked))
+                    .as("the read to the end of the evicted connection")
+                    .doesNotThrowAnyException();
+        }
     }
 
     @Test

@@ -18,6 +18,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -110,6 +112,17 @@ class ClientCommandsTest {
         runCommand("accounts", "import", file)
                 .assertFailure("line 2: account_exists")
                 .assertFailure("opened 1 accounts, 0 were already open, 1 exist with other values");
+    }
+
+    @Test
+    void importOfALargeFileReportsItsFirstConflict() throws IOException {
+        // Rows 8,193 to 12,288 of such a file are sent before rows 4,097 to 8,192.
+        var rows = new ArrayList<>(Collections.nCopies(66_000, "USD," + SharedCluster.openAccount("USD", 1) + ",1,0"));
+        rows.set(5000, "USD," + SharedCluster.openAccount("USD", 1) + ",2,0");
+        rows.set(9000, "USD," + SharedCluster.openAccount("USD", 1) + ",2,0");
+
+        runCommand("accounts", "import", writeFile(HEADER + String.join("\n", rows)))
+                .assertFailure("line 5002: account_exists");
     }
 
     @Test

@@ -97,8 +97,12 @@ public final class ConnectionTable {
         }
         evictSlot(slot);
         slot.owner = owner;
-        slotsByOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(slot);
-        ownedCount++;
+        if (ANONYMOUS.equals(owner)) {
+            anonymousSlots.add(slot);
+        } else {
+            slotsByOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(slot);
+            ownedCount++;
+        }
         return replaced;
     }
 
