@@ -10,8 +10,7 @@ so one failed `stat` could hide a generation's marker or a whole directory.
 **Fix.** A failed read of an open file is damage; Java does not expose the error number. A sibling that cannot read a file reports it as absent. A catalog entry that cannot be written
 is read from its footer. Only `NoSuchFileException` means absent, and any other failed `stat` stops the node.
 
-**Not covered.** An id file that is mapped after 4,096 reads raises an `InternalError` instead, which still stops the node. The JVM may deliver it after the read has returned, so the read cannot simply catch it.
-`FileMappingTest.unreadableMappedPageIsNotFatal` raises the same signal with a truncated file, and is expected to fail.
+Mapped id files needed [a fix of their own](unreadable-mapped-page.md).
 
 **Cost.** A transient read error causes a repair or a rebuild.
 

@@ -19,8 +19,7 @@ intact copy. It now accepts a copy that joins the adjacent segments, and correct
 **Cost.** Eight bytes for each checkpoint file and about 12 for each sync, which earlier releases ignore. After the upgrade each replica writes one full checkpoint; until then its files
 lack the protection. Every block that is read from a segment has its operations' headers parsed, which we did not time.
 
-**Not covered.** A file of another kind in the place of a journal, and by reading of a checkpoint, can look like an unknown format version, which stops the node.
-`ReplicaDamageTest.journalWithASegmentsContentStopsNoNode` is expected to fail.
+A file of another kind needed [a fix of its own](file-of-another-kind.md).
 
 **Tests.** `CheckpointStoreTest.detectsCheckpointOfAnotherLedger` and `detectsFileOfAnotherChain`, `HistoryTest.segmentOfAnotherLedgerIsDamaged`, and in `ReplicaDamageTest`
 `journalOfAnotherLedgerIsRefused` and `historyFileOfAnotherLedgerIsReplaced`.

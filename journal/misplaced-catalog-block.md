@@ -16,10 +16,8 @@ Those of format version 2 do not, so the omitted prefix must also agree with the
 **Rejected, untried.** Checking only that a search's result joins its neighbor accepts a result inside the misplaced block, whose entries join each other. Dropping the
 catalog of format version 2 would make reads at a recent time depend on the archive after an upgrade.
 
-**Cost.** The first start after the upgrade reads and writes each entry once, which we did not time. Entries before an invalid one are not converted, and are read from their footers on demand.
-A search by time reads one more entry. `base` and `backfill` grow by about 12 bytes a block.
-
-**Not covered.** A `base` of format version 2, from a ledger whose segment of that number ends at the same position, is accepted; a test that is expected to fail shows it.
-By reading, the conversion likewise accepts a catalog block that was misplaced before the upgrade and ends at such a common boundary.
+**Cost.** A search by time reads one more entry. `base` and `backfill` grow by about 12 bytes a block.
 
 **Test.** `MisplacedMetadataTest`.
+
+[A later fix](version-2-history-metadata.md) replaced the conversion, which accepted another ledger's entries at a common boundary.

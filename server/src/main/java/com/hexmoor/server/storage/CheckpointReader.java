@@ -2,6 +2,7 @@ package com.hexmoor.server.storage;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.List;
@@ -71,13 +72,17 @@ public final class CheckpointReader {
     byte[] readFile(DiskFile file, String path, long expectedSequence) {
         for (long offset = 0; ; ) {
             byte[] block = ChecksummedBlock.read(file, path, offset);
+            boolean isFirstBlock = offset == 0;
             offset += block.length;
             long expectedChecksum = chainChecksum;
             chainChecksum = extendChecksum(chainChecksum, block);
             var reader = new ByteReader(block);
             reader.skip(ChecksummedBlock.HEADER_BYTES);
+            if (isFirstBlock) {
+                readHeader(reader, path, expectedSequence);
+                continue;
+            }
             switch (reader.readByte()) {
-                case HEADER_BLOCK -> checkHeader(reader, path, expectedSequence);
                 case ACCOUNT_BLOCK -> decodeAccounts(reader);
                 case METADATA_BLOCK -> {
                     byte[] metadata = reader.readSizedBytes();
@@ -106,16 +111,30 @@ public final class CheckpointReader {
         return Long.parseUnsignedLong(name, 0, 16, 16);
     }
 
-    static void checkHeader(ByteReader reader, String path, long expectedSequence) {
-        long version = reader.readVarint();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "file %s has format version=%d, expected=%d".formatted(path, version, FORMAT_VERSION));
-        }
-        long sequence = reader.readVarint();
-        if (sequence != expectedSequence) {
-            throw new CorruptDataException(
-                    "file %s has sequence=%d, expected=%d".formatted(path, sequence, expectedSequence));
+    /**
+     * Checks the payload of a file's first block, and returns its account count. The first block of another kind of file has a
+     * valid checksum too, so an unknown version stops the node only if the other fields are those of a header.
+     */
+    static int readHeader(ByteReader reader, String path, long expectedSequence) {
+        try {
+            int type = reader.readByte();
+            long version = reader.readVarint();
+            long sequence = reader.readVarint();
+            int accountCount = reader.hasRemaining() ? reader.readVarintAsInt() : 0;
+            if (type != HEADER_BLOCK || version == 0 || reader.hasRemaining()) {
+                throw new CorruptDataException("file " + path + " has no checkpoint header");
+            }
+            if (sequence != expectedSequence) {
+                throw new CorruptDataException(
+                        "file %s has sequence=%d, expected=%d".formatted(path, sequence, expectedSequence));
+            }
+            if (version != FORMAT_VERSION) {
+                throw new IllegalStateException(
+                        "file %s has format version=%d, expected=%d".formatted(path, version, FORMAT_VERSION));
+            }
+            return accountCount;
+        } catch (MalformedDataException cause) {
+            throw new CorruptDataException("file " + path + " has no checkpoint header: " + cause.getMessage());
         }
     }
 

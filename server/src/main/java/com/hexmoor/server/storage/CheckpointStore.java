@@ -5,8 +5,8 @@ import static com.hexmoor.server.storage.CheckpointReader.FORMAT_VERSION;
 import static com.hexmoor.server.storage.CheckpointReader.FULL_SUFFIX;
 import static com.hexmoor.server.storage.CheckpointReader.HEADER_BLOCK;
 import static com.hexmoor.server.storage.CheckpointReader.METADATA_BLOCK;
-import static com.hexmoor.server.storage.CheckpointReader.checkHeader;
 import static com.hexmoor.server.storage.CheckpointReader.parseSequence;
+import static com.hexmoor.server.storage.CheckpointReader.readHeader;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -92,9 +92,8 @@ public final class CheckpointStore {
         String path = directory + "/" + names.getLast();
         try (DiskFile file = disk.open(path)) {
             var reader = new ByteReader(ChecksummedBlock.read(file, path, 0));
-            reader.skip(ChecksummedBlock.HEADER_BYTES + 1);
-            checkHeader(reader, path, parseSequence(names.getLast()));
-            return reader.hasRemaining() ? reader.readVarintAsInt() : 0;
+            reader.skip(ChecksummedBlock.HEADER_BYTES);
+            return readHeader(reader, path, parseSequence(names.getLast()));
         }
     }
 

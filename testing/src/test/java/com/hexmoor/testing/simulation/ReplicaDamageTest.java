@@ -198,7 +198,6 @@ class ReplicaDamageTest {
     }
 
     @Test
-    @ExpectedFailure("but this build reads")
     void journalWithASegmentsContentStopsNoNode() {
         requireNoFailureWithJournalFrom(FIRST_SEGMENT);
     }

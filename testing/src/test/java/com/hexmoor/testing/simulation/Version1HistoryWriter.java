@@ -10,6 +10,7 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /** Writes a history of format version 1 that is longer than the fixture's: expired transfers, with a mark after each. */
@@ -24,9 +25,15 @@ final class Version1HistoryWriter {
     private final Map<Integer, IndexEntry> firstEntries = new HashMap<>();
 
     Version1HistoryWriter(int transferCount) {
-        for (long position = 1; position <= transferCount; position++) {
-            Operation transfer =
-                    new Operation().resetTransfer(0, position).addLeg(0, 1, -1).addLeg(0, 2, 1);
+        this(0, LongStream.rangeClosed(1, transferCount).toArray());
+    }
+
+    Version1HistoryWriter(int ledger, long[] positions) {
+        for (long position : positions) {
+            Operation transfer = new Operation()
+                    .resetTransfer(0, position)
+                    .addLeg(ledger, 1, -1)
+                    .addLeg(ledger, 2, 1);
             transfer.textLength = Operation.MAX_REFERENCE_BYTES;
             transfer.expiresAtMicros = 1;
             transfer.collectParticipants();

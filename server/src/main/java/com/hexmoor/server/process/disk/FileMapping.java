@@ -1,5 +1,6 @@
 package com.hexmoor.server.process.disk;
 
+import com.hexmoor.protocol.codec.Bytes;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class FileMapping {
     /** Unmapping interrupts every thread of the process, which only a file with this many reads is worth. */
     static final int MIN_READ_COUNT = 4096;
+
+    /** The JDK may do a shorter copy with single loads, which continue after a fault. */
+    private static final int MIN_BULK_BYTES = 1024;
+
+    /** A file that holds this value only causes a system call. */
+    private static final long SENTINEL = 0x9E37_79B9_7F4A_7C15L;
 
     private final FileChannel channel;
     private @Nullable Arena arena;
@@ -35,9 +42,13 @@ final class FileMapping {
         if (fileOffset + length > mapped.byteSize()) {
             return false;
         }
-        // An I/O error raises an asynchronous InternalError, and leaves bytes that fail the caller's checksum.
-        MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, fileOffset, target, 0, length);
-        return true;
+        try {
+            return copyBytes(mapped, fileOffset, target, length);
+        } catch (InternalError unreadablePage) {
+            // The system call reports the I/O error, or succeeds if it was transient.
+            segment = MemorySegment.NULL;
+            return false;
+        }
     }
 
     synchronized void close() {
@@ -46,6 +57,27 @@ final class FileMapping {
             arena.close();
             arena = null;
         }
+    }
+
+    /**
+     * A fault in compiled code aborts the copy, and the JVM throws its InternalError at some time until the thread next
+     * returns from a native method. So this calls one whenever the copy may have been aborted, which leaves the
+     * sentinel at one end of target.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield serves as that native method.
+    private static boolean copyBytes(MemorySegment mapped, long fileOffset, byte[] target, int length) {
+        boolean isBulkCopy = length >= MIN_BULK_BYTES;
+        if (isBulkCopy) {
+            Bytes.putLong(target, 0, SENTINEL);
+            Bytes.putLong(target, length - Long.BYTES, SENTINEL);
+        }
+        MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, fileOffset, target, 0, length);
+        boolean isAborted = isBulkCopy
+                && (Bytes.getLong(target, 0) == SENTINEL || Bytes.getLong(target, length - Long.BYTES) == SENTINEL);
+        if (isAborted || !isBulkCopy) {
+            Thread.yield();
+        }
+        return !isAborted;
     }
 
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.

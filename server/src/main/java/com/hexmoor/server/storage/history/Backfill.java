@@ -246,10 +246,14 @@ final class Backfill {
         if (isObjectDamaged) {
             context.reportDamagedObject(getSegmentKey(number));
         }
-        // The byte count matters only while segments are kept.
+        // The byte count matters only while segments are kept. No footer may be left to confirm a hint.
         context.compute(
                 queue,
-                _ -> new SegmentPrefix(number, store.catalog.readRange(number).afterPosition(), 0),
+                _ -> {
+                    SegmentRange hint = store.catalog.findHint(number);
+                    SegmentRange range = hint == null ? store.catalog.readRange(number) : hint;
+                    return new SegmentPrefix(number, range.afterPosition(), 0);
+                },
                 this::continueFrom,
                 this::retrySegment);
     }

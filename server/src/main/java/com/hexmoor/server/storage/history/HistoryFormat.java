@@ -31,15 +31,6 @@ final class HistoryFormat {
         return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : Long.MAX_VALUE;
     }
 
-    /** An unknown version stops the node, because a rebuild would delete the files. */
-    static void readVersion(ByteReader in, String path) {
-        int version = in.readByte();
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    "history file=%s has formatVersion=%d, but this build reads %d".formatted(path, version, VERSION));
-        }
-    }
-
     /** Returns the payload of the checksummed block at fileOffset. */
     static ByteReader readBlock(DiskFile file, String path, long fileOffset) {
         var in = new ByteReader(ChecksummedBlock.read(file, path, fileOffset));

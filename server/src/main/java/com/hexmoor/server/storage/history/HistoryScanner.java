@@ -124,7 +124,8 @@ public final class HistoryScanner {
 
     /** Returns the position of the last record whose time is at most timeMillis, or 0. It moves the cursor. */
     public long findPositionAtTime(long timeMillis) {
-        long number = store.catalog.findFirst(0, sealed.segmentCount(), range -> range.lastTimeMillis() > timeMillis);
+        long number =
+                store.catalog.findFirst(0, sealed.segmentCount(), sealed, range -> range.lastTimeMillis() > timeMillis);
         SegmentRange range = number < sealed.segmentCount() ? readSegmentRange(number) : null;
         long found = range == null ? sealed.lastPosition() : range.afterPosition();
         requireSegmentStart(number, found);
@@ -228,10 +229,10 @@ public final class HistoryScanner {
 
     /** A lost catalog entry can be read again from another ledger's footer, which misdirects a search to its neighbor. */
     private void requireSegmentStart(long number, long afterPosition) {
-        long expectedPosition = number == 0 ? 0 : readSegmentRange(number - 1).lastPosition();
-        if (afterPosition != expectedPosition) {
-            throw new HistoryUnavailableException("segment=%d of the catalog follows position=%d, expected=%d"
-                    .formatted(number, afterPosition, expectedPosition));
+        if (number == 0 ? afterPosition != 0 : !store.catalog.endsAtPosition(number - 1, afterPosition)) {
+            throw new HistoryUnavailableException(
+                    "segment=%d of the catalog follows position=%d, which is not the end of the previous one"
+                            .formatted(number, afterPosition));
         }
     }
 

@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.FileOwner;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of the last valid sync in a journal. {@link HistoryTail} gives the format of the frames. */
 final class JournalState {
+    private static final int MIN_SEGMENT_BYTES = 4096;
+
     final MarkList activeMarks = new MarkList();
     final LateOutcomes lateOutcomes = new LateOutcomes();
 
@@ -39,17 +42,14 @@ final class JournalState {
         // The first frame was synced before the file got its name, so only a later one can be torn.
         ByteReader frame = file == null ? null : HistoryFormat.readBlock(file, path, 0);
         if (frame != null) {
-            HistoryFormat.readVersion(frame, path);
-            segmentBytes = frame.readVarint();
+            restoreFirstFrame(frame, path, owner);
         }
         while (file != null && frame != null) {
-            restoreFrame(frame);
-            // The frames of earlier releases name no owner.
-            if (frame.hasRemaining() && !frame.readString().equals(owner.root())) {
-                throw new CorruptDataException("history file=" + path + " belongs to another ledger");
-            }
             endOffset += frame.getArray().length;
             frame = readLaterFrame(file, path);
+            if (frame != null) {
+                restoreOwnedFrame(frame, path, owner);
+            }
         }
         if (mark.position() < checkpointPosition) {
             throw new CorruptDataException("history file=%s ends at position=%d, before checkpointPosition=%d"
@@ -70,6 +70,45 @@ final class JournalState {
         } catch (CorruptDataException tornFrame) {
             return null;
         }
+    }
+
+    /**
+     * The first block of another kind of file has a valid checksum too, so the version counts only in a block that has the
+     * structure of a frame. An unknown one then stops the node, because a rebuild would delete the files.
+     */
+    private void restoreFirstFrame(ByteReader frame, String path, FileOwner owner) {
+        int version;
+        try {
+            version = frame.readByte();
+            segmentBytes = frame.readVarint();
+        } catch (MalformedDataException cause) {
+            throw createKindMismatch(path, String.valueOf(cause.getMessage()));
+        }
+        if (Long.bitCount(segmentBytes) != 1 || segmentBytes < MIN_SEGMENT_BYTES) {
+            throw createKindMismatch(path, "segmentBytes=" + segmentBytes);
+        }
+        restoreOwnedFrame(frame, path, owner);
+        if (version != HistoryFormat.VERSION) {
+            throw new IllegalStateException("history file=%s has formatVersion=%d, but this build reads %d"
+                    .formatted(path, version, HistoryFormat.VERSION));
+        }
+    }
+
+    private void restoreOwnedFrame(ByteReader frame, String path, FileOwner owner) {
+        try {
+            restoreFrame(frame);
+            // The frames of earlier releases name no owner.
+            if (frame.hasRemaining() && !frame.readString().equals(owner.root())) {
+                throw new CorruptDataException("history file=" + path + " belongs to another ledger");
+            }
+        } catch (MalformedDataException | IndexOutOfBoundsException cause) {
+            throw createKindMismatch(path, String.valueOf(cause.getMessage()));
+        }
+    }
+
+    private CorruptDataException createKindMismatch(String path, String detail) {
+        return new CorruptDataException("history file=%s has a block at offset=%d that is no journal frame: %s"
+                .formatted(path, endOffset, detail));
     }
 
     private void restoreFrame(ByteReader frame) {

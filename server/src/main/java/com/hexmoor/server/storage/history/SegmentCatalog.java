@@ -6,6 +6,8 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.ChecksummedBlock;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file with the range of each full segment at a fixed offset, so that a search by position opens no segment. It is a
  * cache of the footers and is never synced: an invalid entry is read from its footer again. Thread-safe.
+ *
+ * <p>An entry of data format version 2 names no ledger, so it is only a <em>hint</em>: it guides searches, whose results
+ * the footers then confirm.
  */
 final class SegmentCatalog {
     static final String FILE_NAME = "catalog";
@@ -46,22 +51,19 @@ final class SegmentCatalog {
         }
     }
 
-    /**
-     * Rewrites the entries of data format version 2, which name no ledger, as far back as they form a contiguous chain to
-     * lastPosition, the end of the segmentCount full segments. Any other stays invalid.
-     */
-    void convertVersion2Entries(long segmentCount, long lastPosition) {
+    /** Returns the entry of data format version 2 for that segment, or null. It may be another ledger's. */
+    @Nullable
+    SegmentRange findHint(long number) {
         try (SharedFile catalog = directory.openIfPresent(FILE_NAME)) {
-            long expectedPosition = lastPosition;
-            for (long number = segmentCount - 1; catalog != null && number >= 0; number--) {
-                SegmentRange range = findEntry(catalog, number, VERSION_2_SALT);
-                if (range == null || range.lastPosition() != expectedPosition) {
-                    return;
-                }
-                addRange(range);
-                expectedPosition = range.afterPosition();
-            }
+            return catalog == null || number < 0 ? null : findEntry(catalog, number, VERSION_2_SALT);
         }
+    }
+
+    /** Returns whether that segment ends at position. It reads the footer only if neither an entry nor a hint says so. */
+    boolean endsAtPosition(long number, long position) {
+        SegmentRange hint = findHint(number);
+        return (hint != null && hint.lastPosition() == position)
+                || readRange(number).lastPosition() == position;
     }
 
     /** Returns the entry of that segment, or null if it is invalid. It reads no footer. */
@@ -88,10 +90,31 @@ final class SegmentCatalog {
         }
     }
 
-    /** See {@link SegmentRange#findFirst}. */
-    long findFirst(long fromNumber, long toNumber, Predicate<SegmentRange> isReached) {
+    /**
+     * See {@link SegmentRange#findFirst}. isReached must depend only on the end of a range.
+     *
+     * @param sealed confirms a hint for its last segment, whose footer may be only archived
+     */
+    long findFirst(long fromNumber, long toNumber, SegmentPrefix sealed, Predicate<SegmentRange> isReached) {
         try (SharedFile catalog = directory.openOrCreate(FILE_NAME)) {
-            return SegmentRange.findFirst(fromNumber, toNumber, number -> readRange(catalog, number), isReached);
+            Map<Long, SegmentRange> hints = new HashMap<>();
+            LongFunction<SegmentRange> readHintOrRange = number -> {
+                SegmentRange range = findEntry(catalog, number);
+                if (range == null) {
+                    range = hints.computeIfAbsent(number, _ -> findEntry(catalog, number, VERSION_2_SALT));
+                }
+                return range == null ? readRange(catalog, number) : range;
+            };
+            long found = SegmentRange.findFirst(fromNumber, toNumber, readHintOrRange, isReached);
+            // A binary search is right if its result and the preceding entry are.
+            boolean isConfirmed = !hints.containsKey(found) || isReached.test(readRange(catalog, found));
+            SegmentRange previous = hints.get(found - 1);
+            if (isConfirmed && previous != null) {
+                isConfirmed = previous.lastPosition() == readStartPosition(catalog, found, toNumber, sealed);
+            }
+            return isConfirmed
+                    ? found
+                    : SegmentRange.findFirst(fromNumber, toNumber, number -> readRange(catalog, number), isReached);
         }
     }
 
@@ -118,6 +141,15 @@ final class SegmentCatalog {
             }
             return range;
         }
+    }
+
+    private long readStartPosition(SharedFile catalog, long number, long toNumber, SegmentPrefix sealed) {
+        if (number == sealed.segmentCount()) {
+            return sealed.lastPosition();
+        }
+        return number < toNumber
+                ? readRange(catalog, number).afterPosition()
+                : readRange(catalog, number - 1).lastPosition();
     }
 
     private SegmentRange readRange(SharedFile catalog, long number) {

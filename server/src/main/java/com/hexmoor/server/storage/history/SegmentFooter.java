@@ -21,7 +21,12 @@ record SegmentFooter(SegmentRange range, long indexOffset, boolean isDecided) {
         ChecksummedBlock.verify(bytes, 0, BYTES, path, fileOffset);
         var in = new ByteReader(bytes);
         in.skip(ChecksummedBlock.HEADER_BYTES);
-        HistoryFormat.readVersion(in, path);
+        int version = in.readByte();
+        // The journal has established the history's version, so this is the last block of another kind of file.
+        if (version != HistoryFormat.VERSION) {
+            throw new CorruptDataException(
+                    "file %s has formatVersion=%d, expected=%d".formatted(path, version, HistoryFormat.VERSION));
+        }
         return new SegmentFooter(SegmentRange.decode(in), in.readLong(), in.readBoolean());
     }
 

@@ -90,7 +90,7 @@ final class SegmentRepair {
         if (copied.number() != number) {
             return false;
         }
-        if (joinsAdjacentSegments(copied)) {
+        if (copied.equals(store.catalog.findHint(number)) || joinsAdjacentSegments(copied)) {
             store.catalog.addRange(copied);
             return true;
         }

@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -54,6 +55,9 @@ final class SegmentStore {
     /** The range of the {@link Backfill} in progress, or the empty one. For the node thread. */
     BackfillRange backfillRange = BackfillRange.EMPTY;
 
+    /** The segments that were full at the start, without their byte count. */
+    private volatile SegmentPrefix recovered = SegmentPrefix.EMPTY;
+
     private final @Nullable ArchiveCache archiveCache;
     private final int maxCachedCount;
     private final LinkedHashMap<Long, Segment> cache = new LinkedHashMap<>(4, 0.75f, true);
@@ -89,9 +93,9 @@ final class SegmentStore {
     /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
     void restoreState(JournalState state) {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
-        catalog.convertVersion2Entries(state.activeNumber, state.activeAfterPosition);
+        recovered = new SegmentPrefix(state.activeNumber, state.activeAfterPosition, 0);
         if (base.omitted().segmentCount() > state.deleted.segmentCount()) {
-            verifyOmittedPrefix(base.omitted());
+            verifyOmittedPrefix(base);
         }
         sealed = state.sealed.selectLonger(base.omitted());
         archived = state.archived.selectLonger(base.omitted());
@@ -109,7 +113,8 @@ final class SegmentStore {
      */
     void recoverCatalog(long segmentCount, long lastPosition) {
         catalog.truncate(segmentCount);
-        SegmentRange last = catalog.findLastRange();
+        SegmentRange hint = catalog.findHint(segmentCount - 1);
+        SegmentRange last = hint == null ? catalog.findLastRange() : hint;
         if (last != null
                 && !(last.number() == segmentCount - 1 ? last.lastPosition() == lastPosition : hasLocalFooter(last))) {
             catalog.truncate(0);
@@ -154,7 +159,7 @@ final class SegmentStore {
         for (SegmentPrefix prefix : List.of(deleted, sealed)) {
             fromNumber = position > prefix.lastPosition() ? prefix.segmentCount() : fromNumber;
         }
-        return catalog.findFirst(fromNumber, toNumber, range -> range.lastPosition() >= position);
+        return catalog.findFirst(fromNumber, toNumber, sealed, range -> range.lastPosition() >= position);
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
@@ -201,8 +206,8 @@ final class SegmentStore {
         var marks = new MarkList();
         try (SharedFile shared = openFile(number, HistoryFormat.MARKS_SUFFIX)) {
             marks.addEncoded(HistoryFormat.readBlock(shared.file, shared.path, 0));
-        } catch (CorruptDataException lost) {
-            return marks;
+        } catch (CorruptDataException | MalformedDataException lost) {
+            return new MarkList();
         } catch (ArchiveException failure) {
             if (failure.getKind() != ArchiveException.Kind.MISSING) {
                 throw failure;
@@ -327,7 +332,35 @@ final class SegmentStore {
                 footer.requireDecided(shared.path);
             }
             catalog.verifyRange(footer.range(), shared.path);
+            verifyAgainstHint(footer.range(), shared.path);
             return shared.retain();
+        }
+    }
+
+    /** If a footer's range differs from the catalog's hint, either may be misplaced, so the adjacent footers decide. */
+    private void verifyAgainstHint(SegmentRange range, String path) {
+        long number = range.number();
+        SegmentRange hint = catalog.findHint(number);
+        if (hint == null || hint.equals(range)) {
+            return;
+        }
+        // A local segment must not depend on the archive.
+        SegmentPrefix earlier = number == 0 ? SegmentPrefix.EMPTY : deleted;
+        long afterPosition = number == earlier.segmentCount()
+                ? earlier.lastPosition()
+                : readUnverifiedRange(number - 1).lastPosition();
+        long lastPosition = number + 1 == recovered.segmentCount()
+                ? recovered.lastPosition()
+                : readUnverifiedRange(number + 1).afterPosition();
+        if (range.afterPosition() != afterPosition || range.lastPosition() != lastPosition) {
+            throw new CorruptDataException("file " + path + " has range=" + range + ", expected=" + hint);
+        }
+        catalog.addRange(range);
+    }
+
+    private SegmentRange readUnverifiedRange(long number) {
+        try (SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX)) {
+            return SegmentFooter.read(shared.file, shared.path, number).range();
         }
     }
 
@@ -347,14 +380,28 @@ final class SegmentStore {
         }
     }
 
-    /** A base of data format version 2 names no ledger, so its end is compared with the catalog, or else a local footer. */
-    private void verifyOmittedPrefix(SegmentPrefix omitted) {
+    /**
+     * A base of data format version 2 names no ledger. Its end must agree with the catalog or a local footer, and only a
+     * backfill can have added the last segment that it omits.
+     */
+    private void verifyOmittedPrefix(SnapshotBase base) {
+        SegmentPrefix omitted = base.omitted();
         long number = omitted.segmentCount() - 1;
         SegmentRange entry = catalog.findRange(number);
         SegmentRange range = entry == null ? findLocalRange(number) : entry;
+        SegmentRange hint = catalog.findHint(number);
+        if (range == null && hint != null) {
+            SegmentRange next = findLocalRange(number + 1);
+            range = next != null && next.afterPosition() == hint.lastPosition() ? hint : null;
+        }
         if (range != null && range.lastPosition() != omitted.lastPosition()) {
             throw new CorruptDataException("history file=%s has prefix=%s, which contradicts range=%s"
                     .formatted(directory.getPath(SnapshotBase.BASE_FILE_NAME), omitted, range));
+        }
+        String path = directory.getPath(HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX));
+        if (base.backfillRange().equals(BackfillRange.EMPTY) && directory.disk.exists(path)) {
+            throw new CorruptDataException("history file=%s has prefix=%s, which contradicts the existing file=%s"
+                    .formatted(directory.getPath(SnapshotBase.BASE_FILE_NAME), omitted, path));
         }
     }
 

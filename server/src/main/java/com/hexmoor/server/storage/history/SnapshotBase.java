@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.FileOwner;
 import java.util.List;
@@ -63,13 +64,18 @@ record SnapshotBase(SegmentPrefix omitted, BackfillRange backfillRange) {
     }
 
     private static <T> T decodeBlock(FileOwner owner, ByteReader block, Function<ByteReader, T> decoder) {
-        T value = decoder.apply(block);
-        // The blocks of earlier releases name no owner.
-        if (block.hasRemaining() && !block.readString().equals(owner.root())) {
-            throw new CorruptDataException(
-                    "the history file base or backfill of " + owner.root() + " belongs to another ledger");
+        try {
+            T value = decoder.apply(block);
+            // The blocks of earlier releases name no owner.
+            if (block.hasRemaining() && !block.readString().equals(owner.root())) {
+                throw new CorruptDataException(
+                        "the history file base or backfill of " + owner.root() + " belongs to another ledger");
+            }
+            return value;
+        } catch (MalformedDataException cause) {
+            throw new CorruptDataException("the history file base or backfill of %s is of another kind: %s"
+                    .formatted(owner.root(), cause.getMessage()));
         }
-        return value;
     }
 
     private static <T> T decodeCopies(

@@ -11,6 +11,7 @@ import com.hexmoor.server.storage.ChecksummedBlock;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,21 @@ public final class Version1History {
             }
         }
         disk.syncDirectory(directory);
+    }
+
+    /**
+     * Throws {@link CorruptDataException} if a file holds another segment. The checksum of its first index entry covers its
+     * location; one that is valid for no segment is only damaged, which readers tolerate.
+     */
+    public void verifySegmentLocations() {
+        long[] locations = LongStream.concat(LongStream.of(0), LongStream.of(listLaterSegments()))
+                .toArray();
+        for (long expected : locations) {
+            if (readSlot(expected, SLOT_BYTES, expected) == null
+                    && LongStream.of(locations).anyMatch(other -> readSlot(expected, SLOT_BYTES, other) != null)) {
+                throw new CorruptDataException("history file=" + getPath(expected) + " holds another segment");
+            }
+        }
     }
 
     /** Returns the ascending locations of the segments after the first. */

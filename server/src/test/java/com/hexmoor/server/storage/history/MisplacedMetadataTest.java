@@ -9,8 +9,8 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.ComponentHarness;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,13 +88,85 @@ class MisplacedMetadataTest {
 
     /** Ledgers that share their transfers can have equal segment boundaries. The file then equals a valid one of USD. */
     @Test
-    @ExpectedFailure("the unarchived segment")
     void version2BaseOfALedgerWithAnEqualBoundaryDeletesNoSegment() {
         writeVersion2Base(readFooterRange(USD, 3).lastPosition());
         Throwable refusal = catchThrowable(this::openScanner);
         assertThat(harness.getDisk().exists(getSegmentPath(USD, 3)))
                 .as("the unarchived segment exists after refusal=%s", refusal)
                 .isTrue();
+    }
+
+    /** The entries of segments 2 to 5 join each other and USD's, but their inner boundaries are another ledger's. */
+    @ParameterizedTest
+    @ValueSource(ints = {-10, 10})
+    void version2CatalogBlockWithEqualOuterBoundariesGivesNoWrongResult(int shift) {
+        for (int offset : new int[] {-5, 0, 1, 5}) {
+            writeVersion2Catalog(USD);
+            for (long number = 2; number <= 5; number++) {
+                SegmentRange own = readFooterRange(USD, number);
+                long lastPosition = own.lastPosition() + (number < 5 ? shift : 0);
+                writeVersion2Entry(new SegmentRange(
+                        number, own.afterPosition() + (number > 2 ? shift : 0), lastPosition, lastPosition));
+            }
+            long position = readFooterRange(USD, 3).lastPosition() + offset;
+            HistoryScanner scanner = openScanner();
+            assertThat(scanner.findSealedSegment(position)).isEqualTo(readFooterRange(USD, offset > 0 ? 4 : 3));
+            assertThat(scanner.findPositionAtTime(position)).isEqualTo(position);
+            assertThat(scanner.store.damagedNumbers).isEmpty();
+        }
+    }
+
+    /** An interrupted conversion by an earlier build has left only the first ten entries in format version 2. */
+    @Test
+    void partlyConvertedCatalogNeedsNoOtherFooters() {
+        for (long number = 0; number < 10; number++) {
+            writeVersion2Entry(readFooterRange(USD, number));
+        }
+        for (int number = 1; number < 10; number++) {
+            harness.getDisk().delete(getSegmentPath(USD, number));
+        }
+        requireCorrectSearches();
+    }
+
+    @Test
+    void segmentOfAnotherLedgerIsDamagedUnderAVersion2Catalog() {
+        long position = readFooterRange(USD, 3).lastPosition();
+        writeVersion2Catalog(USD);
+        harness.getDisk().replaceFile(getSegmentPath(USD, 3), harness.getDisk().readFile(getSegmentPath(EUR, 3)));
+        HistoryScanner scanner = openScanner();
+        assertThatThrownBy(() -> scanner.findSealedSegment(position)).isInstanceOf(HistoryUnavailableException.class);
+        assertThat(scanner.store.damagedNumbers).containsExactly(3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/journal", "/base", "/backfill"})
+    void contentOfAnotherKindOfFileIsDamage(String name) {
+        for (String source : harness.getDisk().list(EUR)) {
+            harness.getDisk().open(USD + name).close();
+            harness.getDisk().replaceFile(USD + name, harness.getDisk().readFile(EUR + "/" + source));
+            assertThatThrownBy(this::openScanner, "source=%s", source).isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    @Test
+    void checkpointWithTheContentOfAHistoryFileIsDamage() {
+        writeVersion2Catalog(EUR);
+        String path = "USD/checkpoints/0000000000000001.full";
+        harness.getDisk().open(path).close();
+        for (String source : harness.getDisk().list(EUR)) {
+            harness.getDisk().replaceFile(path, harness.getDisk().readFile(EUR + "/" + source));
+            var store = new CheckpointStore(harness.getRuntime(), "USD/checkpoints");
+            assertThatThrownBy(store::readAccountCount).isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> store.load((_, _, _, _) -> {})).isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    private void writeVersion2Entry(SegmentRange range) {
+        var entry = new ByteWriter();
+        range.encode(entry);
+        try (DiskFile catalog = harness.getDisk().open(USD + "/catalog")) {
+            HistoryFormat.writeBlock(catalog, range.number() * ENTRY_BYTES, entry);
+        }
     }
 
     private void writeVersion2Base(long lastPosition) {
