@@ -30,7 +30,11 @@ final class QueryPermits {
         }
         holders.forEach(holder -> endTurn(holder.principal));
         holders.removeIf(PendingQuery::isFinished);
-        while (holders.size() < permitCount && !waiting.isEmpty()) {
+        while (!waiting.isEmpty()
+                && holders.stream()
+                                .filter(holder -> !holder.isStalled.getAsBoolean())
+                                .count()
+                        < permitCount) {
             PendingQuery next = waiting.firstEntry().getValue().poll();
             if (next == null) {
                 waiting.pollFirstEntry();

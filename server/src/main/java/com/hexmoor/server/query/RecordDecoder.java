@@ -25,8 +25,14 @@ final class RecordDecoder {
         if (getDecidedOutcome(record) != Outcome.COMMITTED) {
             return false;
         }
+        decodeOperation(record);
+        return true;
+    }
+
+    /** Decodes record into operation, whatever its outcome. */
+    Operation decodeOperation(HistoryRecord record) {
         in.wrap(record.bytes, record.payloadOffset, record.payloadLength).readVarint();
         OperationCodec.decode(in, operation);
-        return true;
+        return operation;
     }
 }

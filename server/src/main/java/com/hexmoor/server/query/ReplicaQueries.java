@@ -146,9 +146,9 @@ public final class ReplicaQueries {
             serveCheckpointPages();
         }
         if (!isReadingCheckpoint) {
-            oldSnapshots.doWork();
+            oldSnapshots.doWork(nowNanos);
         }
-        snapshots.doWork();
+        snapshots.doWork(nowNanos);
         return snapshotCache.doWork(nowNanos);
     }
 
@@ -238,7 +238,7 @@ public final class ReplicaQueries {
 
     private void serveCheckpointPages() {
         checkpointPages.removeIf(pending -> pending.isFinished() || snapshotCache.servePage(pending));
-        if (!isReadingCheckpoint && !oldSnapshots.isBusy() && !checkpointPages.isEmpty()) {
+        if (!isReadingCheckpoint && !checkpointPages.isEmpty() && oldSnapshots.tryReleaseHeap()) {
             isReadingCheckpoint = true;
             startCheckpointPass(checkpointPages.remove(), Objects.requireNonNull(pastAccounts), null);
         }

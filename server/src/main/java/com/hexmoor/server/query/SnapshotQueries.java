@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotQueries {
     private static final long NO_CAPTURE = -1;
+    private static final long STALL_NANOS = 200_000_000;
 
     /** A totals query whose capture is complete. */
     private record TotalsScan(PendingQuery pending, CapturedTotals totals, long capturedPosition) {}
@@ -31,6 +32,15 @@ final class SnapshotQueries {
     private long capturedPosition = NO_CAPTURE;
     private @Nullable LongConsumer onCaptureDecided;
 
+    /** Of the pass in progress, unless that was abandoned. */
+    private @Nullable AccountCollector passCollector;
+
+    private long lastDecidedPosition = -1;
+    private long lastProgressNanos;
+
+    /** Whether a capture is in progress, and the decided position has not moved for STALL_NANOS. */
+    private boolean isStalled;
+
     SnapshotQueries(
             ReplicaView view, QueryQueues queues, SnapshotCache cache, Supplier<BackgroundQueue> queueSelector) {
         this.queueSelector = queueSelector;
@@ -41,6 +51,7 @@ final class SnapshotQueries {
 
     /** Adds a query whose position the replica has decided; {@link #doWork} starts it. */
     void add(PendingQuery pending) {
+        pending.isStalled = () -> isStalled;
         waiting.add(pending);
     }
 
@@ -49,11 +60,23 @@ final class SnapshotQueries {
         return capturedPosition != NO_CAPTURE;
     }
 
-    boolean isBusy() {
-        return isBusy;
+    /**
+     * Returns whether no pass holds heap for accounts. It abandons one whose capture waits for a stalled operation, and that
+     * pass starts again after the stall.
+     */
+    boolean tryReleaseHeap() {
+        if (passCollector != null && onCaptureDecided != null && isStalled) {
+            passCollector = null;
+            onCaptureDecided = _ -> isBusy = false;
+        }
+        return passCollector == null;
     }
 
-    void doWork() {
+    void doWork(long nowNanos) {
+        if (onCaptureDecided == null || hasDecidedMore()) {
+            lastProgressNanos = nowNanos;
+        }
+        isStalled = nowNanos - lastProgressNanos >= STALL_NANOS;
         serveWaitingPages();
         if (!isBusy && !waiting.isEmpty()) {
             if (waiting.element().query instanceof Query.Accounts query) {
@@ -72,6 +95,13 @@ final class SnapshotQueries {
         }
     }
 
+    /** Also returns true if nothing is undecided. */
+    private boolean hasDecidedMore() {
+        long previousPosition = lastDecidedPosition;
+        lastDecidedPosition = view.getDecidedPosition();
+        return lastDecidedPosition != previousPosition || lastDecidedPosition == view.getExecutedPosition();
+    }
+
     private void serveWaitingPages() {
         if (!waiting.isEmpty()) {
             waiting.removeIf(pending -> pending.isFinished() || cache.servePage(pending));
@@ -82,8 +112,9 @@ final class SnapshotQueries {
     private void startPass(Query.Accounts query, @Nullable AccountSnapshot earlier) {
         int ledger = view.getLedger();
         AccountCollector collector = cache.createCollector(query, earlier);
+        passCollector = collector;
         startCapture(
-                collector,
+                this::collectAccount,
                 captured -> view.getHistory()
                         .scan(
                                 queueSelector.get(),
@@ -98,10 +129,18 @@ final class SnapshotQueries {
                                             .filter(pending -> pending.query.position() == query.position())
                                             .forEach(pending -> fail(pending, cause));
                                     isBusy = false;
+                                    passCollector = null;
                                 }));
     }
 
+    private void collectAccount(long number, long balance, long overdraftLimit, int state) {
+        if (passCollector != null) {
+            passCollector.visitAccount(number, balance, overdraftLimit, state);
+        }
+    }
+
     private void finishPass(Query.Accounts query, AccountSnapshot snapshot) {
+        passCollector = null;
         if (snapshot.canAnswer(query)) {
             isBusy = false;
             cache.addSnapshot(snapshot);

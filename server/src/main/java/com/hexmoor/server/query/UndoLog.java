@@ -8,6 +8,7 @@ import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ public final class UndoLog {
 
     /**
      * Reads the changes to accounts in (afterPosition, toPosition], where only the operations on those accounts must be
-     * decided. Returns null if the history ends before toPosition, or has over maxRecordCount records in the range.
+     * decided. Returns null if the history ends before toPosition, has over maxRecordCount records in the range, or
+     * lacks the outcome of such an operation: a segment that was rolled back may have lost a commit.
      */
     public static @Nullable UndoLog readForAccounts(
             HistoryScanner scanner,
@@ -40,7 +42,11 @@ public final class UndoLog {
             if (count == maxRecordCount) {
                 return null;
             }
-            if (record.outcome != Outcome.UNDECIDED && decoder.decodeIfApplied(record)) {
+            if (record.outcome == Outcome.UNDECIDED) {
+                if (mayChangeAccounts(decoder.decodeOperation(record), ledger, accounts)) {
+                    return null;
+                }
+            } else if (decoder.decodeIfApplied(record)) {
                 log.addOperation(ledger, accounts, record, decoder.operation);
             }
         }
@@ -76,6 +82,14 @@ public final class UndoLog {
                         terms == null ? state : terms.state());
             }
         };
+    }
+
+    private static boolean mayChangeAccounts(Operation operation, int ledger, LongPredicate accounts) {
+        return (operation.type == Operation.OPEN_ACCOUNT || operation.type == Operation.UPDATE_ACCOUNT)
+                ? accounts.test(operation.account)
+                : IntStream.range(0, operation.legCount)
+                        .anyMatch(leg ->
+                                operation.legLedgers[leg] == ledger && accounts.test(operation.legAccounts[leg]));
     }
 
     private void addOperation(int ledger, LongPredicate accounts, HistoryRecord record, Operation operation) {

@@ -37,7 +37,7 @@ public final class EngineHarness {
         this(replaceWorkers(new ComponentHarness(1, settings).getRuntime(), workers));
     }
 
-    private EngineHarness(NodeRuntime runtime) {
+    public EngineHarness(NodeRuntime runtime) {
         history = new History(runtime, "history", 0);
         accounts = new Accounts(runtime);
         idIndex = new IdIndex(runtime, 0, "ids", null, 1 << 20, new HistoryIdRecords(history));

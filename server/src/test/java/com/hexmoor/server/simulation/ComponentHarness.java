@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A single simulated ledger machine, for testing a component that is not a whole node. The test calls the component
@@ -22,9 +23,23 @@ public final class ComponentHarness {
     private LongUnaryOperator work = _ -> Long.MAX_VALUE;
 
     public ComponentHarness(long seed, Map<String, String> settings) {
-        var node = new NodeConfig(0, "ledger-0", Role.LEDGER, 0, "localhost", 0, 0, 0, List.of(0));
+        this(seed, settings, List.of("USD"));
+    }
+
+    /** The machine hosts all of ledgerCodes. */
+    public ComponentHarness(long seed, Map<String, String> settings, List<String> ledgerCodes) {
+        var node = new NodeConfig(
+                0,
+                "ledger-0",
+                Role.LEDGER,
+                0,
+                "localhost",
+                0,
+                0,
+                0,
+                IntStream.range(0, ledgerCodes.size()).boxed().toList());
         cluster = new SimulatedCluster(
-                seed, new ClusterConfig(new UUID(0, 1), List.of("USD"), List.of(node), "", new Settings(settings)));
+                seed, new ClusterConfig(new UUID(0, 1), ledgerCodes, List.of(node), "", new Settings(settings)));
         machine = cluster.getMachine(0);
         machine.setFailureHandler(failure -> {
             if (failure instanceof RuntimeException exception) {

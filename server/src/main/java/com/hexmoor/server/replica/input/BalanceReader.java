@@ -100,9 +100,7 @@ public final class BalanceReader {
             } else {
                 reads.refuseRead(itemId);
             }
-            while (handleCount > maxWaitingCount) {
-                waitingRequests.getFirst().cancelReads();
-            }
+            cancelReadsAbove(maxWaitingCount);
         }
         memory.setWaitingReadCount(waitingCount);
     }
@@ -120,7 +118,16 @@ public final class BalanceReader {
         }
         lateReads.forEach(LateRead::startCorrection);
         lateReads.clear();
+        if (handleCount > 0 && memory.isStalled()) {
+            cancelReadsAbove(memory.getMaxWaitingReadCount());
+        }
         memory.setWaitingReadCount(waitingCount);
+    }
+
+    private void cancelReadsAbove(long maxWaitingCount) {
+        while (handleCount > maxWaitingCount) {
+            waitingRequests.getFirst().cancelReads();
+        }
     }
 
     /** Drops the oldest requests that do not fit beside request; their gateways repeat them. */

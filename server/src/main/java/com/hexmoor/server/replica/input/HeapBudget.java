@@ -190,10 +190,14 @@ public final class HeapBudget {
             return Math.max(getFreeGraphBytes(), (long) (maxGraphBytes * minFraction * fraction));
         }
 
-        /** Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. */
+        /**
+         * Returns how many balance reads may wait: the replica's part of the node's limit, or what the others leave. The reads
+         * of stalled replicas count only against stalled ones, because they keep their entries for as long as the stall.
+         */
         long getMaxWaitingReadCount() {
             long nodeCount = Math.max(FrameLimits.MAX_ITEMS, maxGraphBytes / 4 / QueuePool.WAITING_ENTRY_BYTES);
-            long otherCount = sumShares(share -> share.waitingReadCount) - waitingReadCount;
+            long otherCount =
+                    sumShares(share -> isStalled || !share.isStalled ? share.waitingReadCount : 0) - waitingReadCount;
             return Math.max((long) (nodeCount * fraction), nodeCount - otherCount);
         }
 

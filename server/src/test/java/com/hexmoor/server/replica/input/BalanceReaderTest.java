@@ -24,6 +24,7 @@ class BalanceReaderTest {
 
     private final EngineHarness harness = new EngineHarness(Map.of());
     private final ResultStream out = new ResultStream();
+    private final HeapBudget budget;
     private final BalanceReader reader;
 
     BalanceReaderTest() {
@@ -38,14 +39,16 @@ class BalanceReaderTest {
                         .addLeg(1, 1, -1)
                         .addLeg(1, 2, 1))
                 .toList());
-        var component = new ComponentHarness(1, Map.of("max_inbox_bytes", Integer.toString(INBOX_BYTES)));
+        var component = new ComponentHarness(
+                1, Map.of("max_inbox_bytes", Integer.toString(INBOX_BYTES)), List.of("USD", "EUR"));
         component.getMachine().setMemoryBytes(256 << 20);
+        budget = new HeapBudget(component.getRuntime());
         reader = new BalanceReader(
                 0,
                 harness.engine,
                 harness.history,
                 component.getRuntime().createBackgroundQueue("undo"),
-                new HeapBudget(component.getRuntime()).getShare(0));
+                budget.getShare(0));
     }
 
     @Test
@@ -76,6 +79,25 @@ class BalanceReaderTest {
     }
 
     @Test
+    void readsOfAStalledLedgerCancelNoneOfAnother() {
+        stallOtherLedger(10_000);
+        readAccounts(POSITION, 1, 10_000);
+        commitTransfers();
+        assertThat(listAnsweredItems().size()).isEqualTo(10_000);
+    }
+
+    @Test
+    void ledgerThatStallsTooSharesTheLimitAgain() {
+        stallOtherLedger(2000);
+        readAccounts(POSITION, 1, 5000);
+        readAccounts(POSITION, 5001, 5000);
+        budget.getShare(0).setStalled(true);
+        reader.doWork();
+        commitTransfers();
+        assertThat(listAnsweredItems().size()).isEqualTo(5000);
+    }
+
+    @Test
     void earlyReadsTakeAtMostHalfOfTheInboxLimit() {
         // An item has 8 bytes, so six requests fit.
         long firstAccount = 10_000_000;
@@ -86,6 +108,11 @@ class BalanceReaderTest {
         reader.doWork();
 
         assertThat(listAnsweredItems()).hasSize(6000).startsWith(firstAccount + 94_000);
+    }
+
+    private void stallOtherLedger(int waitingReadCount) {
+        budget.getShare(1).setWaitingReadCount(waitingReadCount);
+        budget.getShare(1).setStalled(true);
     }
 
     private WeakReference<byte[]> readAccounts(long position, long firstAccount, int accountCount) {
