@@ -26,7 +26,7 @@ machines were used; the last had up to 1.7 cores of steal time on one.
 | Refuse old ids once the archive is known to be down | The previous design. The retries that reveal the outage are already sequenced, and a range of unordered ids includes the fresh ones. |
 | Check ids ahead of execution on each replica | Not built: it spares the graph, but not the six checks of each retry. |
 | **Look the operation up on one replica before sequencing it** | Chosen. A duplicate needs no position, and a failed lookup can be refused. |
-| Look up every unordered id, always | Rejected: a round trip for each fresh transfer, and two more reads past the filter. It is done only during an outage, where the gateways' threads went from 26% to 42% busy. |
+| Look up every unordered id, always | Rejected: a round trip for each fresh transfer, and two more reads past the filter. It was done only during an outage, where the gateways' threads went from 26% to 42% busy. It was [adopted later](retry-at-the-start-of-an-outage.md). |
 | Release a retry's amounts when its 56-bit key matches | Rejected: after a year at the peak, one fresh id in 27,000 matches. |
 | 64-bit digests of deleted records, for the retries that precede the detection of an outage | Built in `fd50e682`, measured below, and reverted: ids must be exact. A member that predicts its position finds two contents with one digest in 2^32 tries, and replicas would then disagree. |
 

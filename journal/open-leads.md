@@ -31,7 +31,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `LogRetention` | A restarted sequencer keeps every segment of a lost ledger. Two such ledgers in turn might fill `log_index_bytes`. |
 | `BalanceReader` | One ledger's stalled reads can take a node's whole limit, so that another ledger's large read is cancelled repeatedly. |
 | `ReplicaQueries` | An old query to a named node that waits for a lost ledger blocks all account pages from checkpoints. |
-| Ids of format version 2 | Those of the open partitions are never sealed, so their old retries may be sequenced and stall in an archive outage. |
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
 | Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |

@@ -13,5 +13,4 @@ open partition can be only in the archive too.
 
 **Test.** `OldRetryTest.retryOfAnUnsealedIdLateInAnOutageStallsNoFreshTransfer` fails without the fix.
 
-**Still open.** A retry in the 4 s before the probe fails stalls in the same way; [the earlier attempts](old-retries.md) at that were inexact.
-`retryAtTheStartOfAnOutageStallsNoFreshTransfer` is its expected failure.
+A retry in the 4 s before the probe fails was [a bug of its own](retry-at-the-start-of-an-outage.md).

@@ -87,7 +87,7 @@ final class LedgerGate {
                 runtime,
                 "waiting_ids",
                 ErrorCode.OVERLOADED,
-                subject + " needs the archive to check this id, and the archive is slow or unavailable",
+                subject + " cannot check this id, because the archive or every replica is slow or unavailable",
                 RefusalCause.NO_FENCE,
                 labels);
         full = new RefusalCause(

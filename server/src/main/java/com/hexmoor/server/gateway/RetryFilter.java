@@ -66,7 +66,7 @@ final class RetryFilter {
                 runtime,
                 "id_lookups",
                 ErrorCode.OVERLOADED,
-                "the archive is slow or unavailable, and too many ids wait for their lookups",
+                "too many ids that may need the archive wait for their lookups",
                 RefusalCause.ALL_LEDGERS);
     }
 
@@ -99,25 +99,25 @@ final class RetryFilter {
         return overtakenItems.isEmpty() ? Long.MAX_VALUE : nextSweepNanos;
     }
 
-    private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
-        // Such an opening is never sequenced, so only a lookup can recognize a repeat.
-        if (admission.exceedsAccountCapacity(operation)) {
-            return true;
-        }
-        long principal = connection.getToken().principalNumber();
-        if (!connection.retryScore.isResending(minRetryCount) && !lookups.mayNeedArchive(principal, operation)) {
-            return false;
-        }
-        return admission.getServiceNanos() - frame.arrivalServiceNanos <= settings.overloadGraceNanos() / 2
-                || lookups.mayStall(principal, operation);
+    /**
+     * A sequenced operation cannot be withdrawn, and the archive can fail at any time. An opening without memory is never
+     * sequenced, so only a lookup can recognize a repeat.
+     */
+    private boolean isLookupMandatory(ClientConnection connection, Operation operation) {
+        return admission.exceedsAccountCapacity(operation)
+                || lookups.mayNeedArchive(connection.getToken().principalNumber(), operation);
     }
 
-    /** While the archive answers, most lookups only save work, so their backlog causes no refusal. */
+    private boolean needsLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
+        return isLookupMandatory(connection, operation)
+                || (connection.retryScore.isResending(minRetryCount)
+                        && admission.getServiceNanos() - frame.arrivalServiceNanos
+                                <= settings.overloadGraceNanos() / 2);
+    }
+
+    /** Lookups that are not mandatory only save work, so their backlog causes no refusal. */
     private Verdict skipLookup(ClientConnection connection, QueuedFrame frame, Operation operation) {
-        return admission.exceedsAccountCapacity(operation)
-                        || lookups.mayStall(connection.getToken().principalNumber(), operation)
-                ? refuseItem(connection, frame, backlogged)
-                : Verdict.ADMIT;
+        return isLookupMandatory(connection, operation) ? refuseItem(connection, frame, backlogged) : Verdict.ADMIT;
     }
 
     private Verdict applyLookup(

@@ -179,7 +179,7 @@ final class LedgerMonitor {
                         (int) backlogMillis,
                         fullest.freeAccountCount(),
                         fullest.executedPosition(),
-                        unstalledCount >= 2 ? new IdStatus(ids.archivedIdCount(), false) : ids,
+                        unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
                         live.stream()
                                 .allMatch(
                                         replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));

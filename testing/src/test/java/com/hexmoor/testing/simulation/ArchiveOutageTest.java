@@ -34,11 +34,14 @@ class ArchiveOutageTest {
         assertThat(collectWarningsAfter(0, 60)).isEmpty();
     }
 
-    /** A gateway refuses the retries of ordered ids. Those of unordered ids are sequenced until 256 of them wait. */
+    /** A gateway refuses the retries. Without intervals that cover them, it sequences them until 256 wait. */
     @ParameterizedTest
-    @CsvSource({"true, 0, 0", "false, 256, 999"})
+    @CsvSource({"true, true, 0, 0", "false, true, 0, 0", "false, false, 256, 999"})
     void oldRetriesDuringAnOutageDoNotStopFreshTransfers(
-            boolean hasOrderedIds, long minWaitingCount, long maxWaitingCount) {
+            boolean hasOrderedIds, boolean hasCover, long minWaitingCount, long maxWaitingCount) {
+        if (!hasCover) {
+            EmptyIdCovers.installInterceptor(cluster);
+        }
         List<LedgerOperation> old = LongStream.rangeClosed(1, 3000)
                 .mapToObj(number -> createPayment(number, hasOrderedIds, AccountUniverse.PROBE_ACCOUNTS))
                 .toList();

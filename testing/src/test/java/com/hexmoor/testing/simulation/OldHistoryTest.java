@@ -158,6 +158,10 @@ class OldHistoryTest {
 
     @Test
     void logPagesWithThousandsOfArchivedOriginalsAreAnsweredInBoundedTime() {
+        cluster.getMachine("gateway-0").crash();
+        cluster.getMachine("gateway-0").start(NodeFactory::createNode);
+        EmptyIdCovers.installInterceptor(cluster);
+        cluster.context.getScheduler().runFor(SECOND);
         var shuffled = new ArrayList<>(log.subList(500, 2500));
         Collections.shuffle(shuffled, new Random(1));
         shuffled.stream()

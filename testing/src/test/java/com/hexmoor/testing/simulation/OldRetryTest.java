@@ -18,9 +18,11 @@ import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,7 @@ class OldRetryTest {
 
     @Test
     void retriesThatPrecedeTheDetectionOfAnOutageAreFewAndDelayNoFreshTransfer() {
+        EmptyIdCovers.installInterceptor(cluster);
         fillArchive(false);
         archive.setFailureProbability(1);
         for (int start = 1; start < 1500; start += 50) {
@@ -95,9 +98,71 @@ class OldRetryTest {
     }
 
     @Test
-    @ExpectedFailure(FRESH_PROMISE)
     void retryAtTheStartOfAnOutageStallsNoFreshTransfer() {
         checkDebitAfterRetry(2000, 0);
+    }
+
+    @Test
+    void retryOfAnUnsealedIdAtTheStartOfAnOutageStallsNoFreshTransfer() {
+        checkDebitAfterRetry(400, 0);
+    }
+
+    @Test
+    void retryThroughAGatewayThatReachesNoReplicaIsNotSequenced() {
+        checkDebitAfterRetry(2000, 0, () -> {
+            archive.setFailureProbability(1);
+            SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+            int gateway = cluster.getMachine("gateway-0").getConfig().index();
+            cluster.context
+                    .findMachines(node -> !node.ledgers().isEmpty())
+                    .forEach(replica ->
+                            network.block(gateway, replica.getConfig().index()));
+            scheduler.schedule(SECOND, network::heal);
+        });
+    }
+
+    @Test
+    void retryThroughARestartedGatewayStallsNoFreshTransfer() {
+        checkDebitAfterRetry(2000, 0, () -> {
+            archive.setFailureProbability(1);
+            cluster.getMachine("gateway-0").crash();
+            cluster.getMachine("gateway-0").start(NodeFactory::createNode);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noRetryOfAFloodAtTheStartOfAnOutageStaysUndecided(boolean doCallsHang) {
+        fillArchive(false);
+        archive.setFailureProbability(1);
+        archive.setCallNanos(doCallsHang ? 10 * SECOND : 0);
+        for (int start = 1; start < 1500; start += 50) {
+            submitOperations(createTransfers(start, start + 50));
+            scheduler.runFor(50 * MILLISECOND);
+        }
+        scheduler.runFor(10 * SECOND);
+
+        requireCurrentReads();
+    }
+
+    @Test
+    void retryDirectlyAfterTheFirstDeletionDoesNotStayUndecided() {
+        isOrdered = false;
+        List<SimulatedMachine> replicas =
+                cluster.context.findMachines(node -> node.ledgers().contains(0));
+        BooleanSupplier hasSegment = () -> replicas.stream()
+                .flatMap(replica -> replica.getDisk().listPaths().stream())
+                .anyMatch(path -> path.contains("USD") && path.endsWith("0001.segment"));
+        requireResults(submitFresh(400), SECOND);
+        assertThat(scheduler.runUntil(hasSegment, SECOND)).isTrue();
+        assertThat(scheduler.runUntil(() -> !hasSegment.getAsBoolean(), 30 * SECOND))
+                .isTrue();
+
+        archive.setFailureProbability(1);
+        submitOperations(createTransfers(1, 400));
+        scheduler.runFor(5 * SECOND);
+
+        requireCurrentReads();
     }
 
     @Test
@@ -180,21 +245,25 @@ class OldRetryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void onlyOldRetriesStayOutOfTheLog(boolean hasOrderedIds) {
+    @CsvSource({"true, true, 1", "false, true, 0", "false, false, 301"})
+    void onlyOldRetriesStayOutOfTheLog(boolean hasOrderedIds, boolean hasCover, int expectedDuplicateCount) {
+        if (!hasCover) {
+            EmptyIdCovers.installInterceptor(cluster);
+        }
         fillArchive(hasOrderedIds);
         requireResults(submitFresh(5), SECOND);
         requireResults(submitOperations(List.of(createTransfer(lastNumber, 1))), SECOND);
-        assertThat(countLoggedDuplicates()).isOne();
+        assertThat(countLoggedDuplicates()).isEqualTo(Math.min(1, expectedDuplicateCount));
 
         for (int start = 1; start < 1000; start += 100) {
             requireResults(submitOperations(createTransfers(start, start + 100)), SECOND);
         }
-        assertThat(countLoggedDuplicates()).isEqualTo(hasOrderedIds ? 1 : 301);
+        assertThat(countLoggedDuplicates()).isEqualTo(expectedDuplicateCount);
     }
 
     @Test
     void lookupsEndSoonAfterTheLastOldRetry() {
+        EmptyIdCovers.installInterceptor(cluster);
         fillArchive(false);
         requireResults(submitOperations(createTransfers(1, 600)), SECOND);
         scheduler.runFor(SECOND);

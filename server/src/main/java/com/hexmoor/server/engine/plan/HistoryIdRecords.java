@@ -43,6 +43,11 @@ public final class HistoryIdRecords implements IdRecords {
     }
 
     @Override
+    public long getDeletionPosition() {
+        return history.getDeletionPosition();
+    }
+
+    @Override
     public boolean isInMemory(long position) {
         return history.isInMemory(position);
     }

@@ -1,54 +1,67 @@
 package com.hexmoor.server.gateway.retry;
 
 import com.hexmoor.protocol.codec.ByteReader;
-import com.hexmoor.server.storage.ids.IdIntervals;
+import com.hexmoor.server.storage.ids.IdCover;
+import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.IdStatus;
 
 /** A gateway's knowledge of which ids of one ledger may need the archive. */
 final class ArchivedIds {
-    private static final long FETCH_INTERVAL_NANOS = 1_000_000_000;
-
-    /** Replicas that classify a domain differently never reach the same count. */
-    private static final int MAX_STALE_REPLIES = 5;
+    /** Every replica can be asked between the announcement of a deletion and its start. */
+    private static final long FETCH_INTERVAL_NANOS = 250_000_000;
 
     private IdStatus status = IdStatus.NONE;
-    private IdIntervals intervals = IdIntervals.EMPTY;
-    private long fetchedIdCount;
-    private int replyCount;
+    private IdCover cover = IdCover.EMPTY;
+
+    /** False from the start of a gateway with an archive until it has a cover, or a report that it needs none. */
+    private boolean isCoverKnown;
+
     private long nextFetchNanos;
 
-    void applyStatus(IdStatus reported) {
-        replyCount = reported.archivedIdCount() == status.archivedIdCount() ? replyCount : 0;
-        status = reported;
+    ArchivedIds(boolean hasArchive) {
+        isCoverKnown = !hasArchive;
+    }
+
+    void applyHealth(ClusterHealth.Ledger health) {
+        status = health.load().ids();
+        if (status.coverPosition() == 0 && health.available() && !health.load().equals(ClusterHealth.Load.NONE)) {
+            cover = IdCover.EMPTY;
+            isCoverKnown = true;
+        }
     }
 
     boolean isEmpty() {
-        return fetchedIdCount == 0 && !status.isArchiveStalled();
+        return isCoverKnown && cover.position() == 0 && !status.isArchiveStalled();
     }
 
     boolean isArchiveStalled() {
         return status.isArchiveStalled();
     }
 
+    boolean coversId(long domain, long high, long low) {
+        return cover.intervals().contains(domain, high, low);
+    }
+
+    /** The cover from a replica of an earlier release lacks the unordered ids, so every id counts during an outage. */
     boolean mayNeedArchive(long domain, long high, long low) {
-        return status.isArchiveStalled() || intervals.contains(domain, high, low);
+        return !isCoverKnown || status.isArchiveStalled() || coversId(domain, high, low);
     }
 
     /** Returns whether the caller must request the intervals now. */
     boolean startFetchIfDue(long nowNanos) {
-        boolean isDue = status.archivedIdCount() > fetchedIdCount
-                && replyCount < MAX_STALE_REPLIES
-                && nowNanos >= nextFetchNanos;
+        boolean isDue =
+                status.coverPosition() > 0 && status.coverPosition() != cover.position() && nowNanos >= nextFetchNanos;
         nextFetchNanos = isDue ? nowNanos + FETCH_INTERVAL_NANOS : nextFetchNanos;
         return isDue;
     }
 
+    /** The reported position is the highest of the live replicas, so it can also fall. */
     void onIntervals(ByteReader message) {
-        replyCount++;
-        IdIntervals received = IdIntervals.decode(message);
-        if (received.getIdCount() > fetchedIdCount) {
-            intervals = received;
-            fetchedIdCount = received.getIdCount();
+        IdCover received = IdCover.decode(message);
+        boolean isReported = received.position() > 0 && received.position() == status.coverPosition();
+        if (isReported || received.position() > cover.position()) {
+            cover = received;
+            isCoverKnown = true;
         }
     }
 }

@@ -13,7 +13,7 @@ public final class RetryLookup {
         ADMIT,
         /** Final: the getters describe the original. */
         DUPLICATE,
-        /** Final: the check needs the archive, and no replica could read it. */
+        /** Final: the check may need the archive, and no replica could finish it. */
         UNREADABLE
     }
 
@@ -26,6 +26,9 @@ public final class RetryLookup {
     // Bits by index in ledgers: those that have not answered, and those among them that need the archive.
     long pendingBits;
     long archiveBits;
+
+    /** Likewise, the ledgers whose intervals of archived ids contain the id. */
+    long coveredBits;
 
     State state = State.SEARCHING;
 
@@ -57,9 +60,10 @@ public final class RetryLookup {
         return isIdInUse;
     }
 
-    /** Returns a ledger that needs the archive, or else the first. */
+    /** Returns a ledger that needs the archive, or else one that has not answered, or else the first. */
     public int getLedger() {
-        return ledgers[archiveBits == 0 ? 0 : Long.numberOfTrailingZeros(archiveBits)];
+        long ledgerBits = archiveBits == 0 ? pendingBits : archiveBits;
+        return ledgers[ledgerBits == 0 ? 0 : Long.numberOfTrailingZeros(ledgerBits)];
     }
 
     public int getOutcome() {

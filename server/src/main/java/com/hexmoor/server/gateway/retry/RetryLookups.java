@@ -52,7 +52,7 @@ public final class RetryLookups {
     private static final long MAX_SEARCHING_BYTES = 2 << 20;
 
     private static final class Ledger {
-        final ArchivedIds archivedIds = new ArchivedIds();
+        final ArchivedIds archivedIds;
         List<RetryLookup> unsent = new ArrayList<>();
         List<NodeConfig> replicas = List.of();
         int fetchCount;
@@ -60,6 +60,10 @@ public final class RetryLookups {
         // The replica that answered after another had failed.
         int preferredNode;
         long preferenceEndNanos;
+
+        Ledger(boolean hasArchive) {
+            archivedIds = new ArchivedIds(hasArchive);
+        }
     }
 
     /** The lookups that one replica is asked, and the replicas to ask after it. */
@@ -118,8 +122,11 @@ public final class RetryLookups {
     }
 
     public void onClusterChanged() {
+        boolean hasArchive =
+                !runtime.getCluster().settings().getString("archive_url", "").isEmpty();
         while (ledgers.size() < runtime.getCluster().ledgers().size()) {
-            ledgers.add(new Ledger());
+            ledgers.add(new Ledger(hasArchive));
+            hasArchivedIds |= hasArchive;
         }
         int zone = runtime.getSelf().zone();
         for (int index = 0; index < ledgers.size(); index++) {
@@ -133,17 +140,6 @@ public final class RetryLookups {
     /** Returns whether the check of a valid operation's id may need the archive. */
     public boolean mayNeedArchive(long principal, Operation operation) {
         return hasArchivedIds && selectLedgers(principal, operation) > 0;
-    }
-
-    /** Returns whether, in addition, the archive seems to be slow or down. */
-    public boolean mayStall(long principal, Operation operation) {
-        int ledgerCount = selectLedgers(principal, operation);
-        for (int index = 0; index < ledgerCount; index++) {
-            if (isArchiveSlow || isArchiveStalled(selectedLedgers[index])) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** A principal may take half of what the others leave. */
@@ -166,6 +162,10 @@ public final class RetryLookups {
         countLookup(lookup, 1);
         lookupCount++;
         for (int index = 0; index < ledgerCount; index++) {
+            ArchivedIds archivedIds = ledgers.get(selectedLedgers[index]).archivedIds;
+            if (archivedIds.coversId(getDomain(principal, operation), operation.idHigh, IdKeys.getLow(operation))) {
+                lookup.coveredBits |= 1L << index;
+            }
             queueLookup(selectedLedgers[index], lookup);
         }
         return lookup;
@@ -230,9 +230,13 @@ public final class RetryLookups {
         return hasUnsent ? nextSendNanos : requests.isEmpty() ? Long.MAX_VALUE : nextCheckNanos;
     }
 
+    private static long getDomain(long principal, Operation operation) {
+        return IdKey.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, IdKeys.getLow(operation));
+    }
+
     private int selectLedgers(long principal, Operation operation) {
         long low = IdKeys.getLow(operation);
-        long domain = IdKey.getDomain(IdKeys.getSpace(principal, operation), operation.idHigh, low);
+        long domain = getDomain(principal, operation);
         int ledgerCount = 0;
         for (int index = 0; index < operation.participantCount; index++) {
             if (ledgers.get(operation.participants[index]).archivedIds.mayNeedArchive(domain, operation.idHigh, low)) {
@@ -247,7 +251,7 @@ public final class RetryLookups {
         for (int index = 0; index < ledgers.size(); index++) {
             Ledger ledger = ledgers.get(index);
             ClusterHealth.Ledger health = getHealth.apply(index);
-            ledger.archivedIds.applyStatus(health.load().ids());
+            ledger.archivedIds.applyHealth(health);
             hasArchivedIds |= !ledger.archivedIds.isEmpty();
             if (!health.liveNodes().isEmpty() && ledger.archivedIds.startFetchIfDue(nowNanos)) {
                 int node = health.liveNodes()
@@ -328,6 +332,9 @@ public final class RetryLookups {
             setState(lookup, State.UNREADABLE);
         } else if (request.wasRejected) {
             queueLookup(request.ledger, lookup);
+        } else if ((lookup.coveredBits & ledgerBit) != 0
+                && getHealth.apply(request.ledger).available()) {
+            setState(lookup, State.UNREADABLE);
         } else {
             // Unreachable replicas are no reason to refuse what the relays may still deliver to them.
             admitOnLedger(lookup, ledgerBit);

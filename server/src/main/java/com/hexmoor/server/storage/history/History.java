@@ -47,6 +47,9 @@ public final class History {
     private long retainedPosition;
     private SegmentPrefix deletable;
 
+    /** The end of the segments that the {@link SegmentDeleter} may delete without further notice. */
+    long announcedDeletionPosition;
+
     /** Opens a node's only history, without an archive. */
     public History(NodeRuntime runtime, String directory, long checkpointPosition) {
         this(runtime, directory, checkpointPosition, runtime.getMemoryBytes(), null);
@@ -104,6 +107,11 @@ public final class History {
     /** Returns the position after which all records are in memory or on local disk. Any thread may call it. */
     public long getLocalPosition() {
         return store.deleted.lastPosition();
+    }
+
+    /** Returns the position through which records are, or may soon be, only in the archive. */
+    public long getDeletionPosition() {
+        return Math.max(announcedDeletionPosition, getLocalPosition());
     }
 
     /** Keeps the records after position on local disk and in snapshots. Until the first call, that is all of them. */

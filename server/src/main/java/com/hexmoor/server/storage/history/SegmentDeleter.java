@@ -11,6 +11,9 @@ final class SegmentDeleter {
     /** Histories of similar size take turns, so this interval bounds the node's rate of deletions. */
     private static final long TURN_POLL_NANOS = 50_000_000;
 
+    /** The time between announcing a deletion and starting it, in which gateways learn which ids they must look up. */
+    private static final long ANNOUNCEMENT_NANOS = 2_000_000_000;
+
     private final ArchiveContext context;
     private final SegmentStore store;
     private final HistoryVolume volume;
@@ -50,7 +53,11 @@ final class SegmentDeleter {
         if (nowNanos >= nextAttemptNanos) {
             nextAttemptNanos = context.drawPollDeadline();
             boolean isAboveLimit = volume.isAboveLimit();
-            if (isAboveLimit && (hasFailed || volume.hasMostDeletableBytes(this))) {
+            History history = context.history;
+            if (isAboveLimit && history.announcedDeletionPosition <= history.getLocalPosition()) {
+                history.announcedDeletionPosition = history.getDeletable().lastPosition();
+                nextAttemptNanos = nowNanos + ANNOUNCEMENT_NANOS;
+            } else if (isAboveLimit && (hasFailed || volume.hasMostDeletableBytes(this))) {
                 isBusy = true;
                 SegmentPrefix deleted = store.deleted;
                 context.compute(

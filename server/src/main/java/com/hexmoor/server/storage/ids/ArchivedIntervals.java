@@ -2,46 +2,43 @@ package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.server.storage.StorageQueue;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Keeps intervals for the gateways that cover the ordered ids whose history is, or is about to be, only archived. */
+/** Keeps intervals for the gateways that cover the ids whose records are, or may soon be, only in the archive. */
 final class ArchivedIntervals {
     private static final int MAX_INTERVAL_COUNT = 2048;
 
     private final StorageQueue queue;
-    private final long marginPositions;
-    private volatile IdIntervals intervals = IdIntervals.EMPTY;
+    private final IdPartitions partitions;
+    private volatile IdCover cover = IdCover.EMPTY;
     private boolean isUpdating;
 
-    // The inputs of the last update.
-    private long sealedIdCount;
-    private long localPosition;
-
-    ArchivedIntervals(StorageQueue queue, long partitionPositions) {
+    ArchivedIntervals(StorageQueue queue, IdPartitions partitions) {
         this.queue = queue;
-        marginPositions = 2 * partitionPositions;
+        this.partitions = partitions;
     }
 
-    /** Returns the current intervals, and starts an update if one is due. Records after newLocalPosition are local. */
-    IdIntervals pollIntervals(IdView view, long newLocalPosition) {
-        boolean hasChanged = newLocalPosition != localPosition || view.sealedIntervals.getIdCount() != sealedIdCount;
-        if (hasChanged && newLocalPosition > 0 && !isUpdating) {
+    /**
+     * Returns the current cover, and starts an update if it ends before deletionPosition. view must be current. No buffer has
+     * an id through deletionPosition, because a checkpoint has passed it.
+     */
+    IdCover pollCover(IdView view, long deletionPosition) {
+        if (deletionPosition > cover.position() && !isUpdating) {
             isUpdating = true;
-            localPosition = newLocalPosition;
-            sealedIdCount = view.sealedIntervals.getIdCount();
             view.retain();
-            queue.execute(
-                    () -> intervals = coverThrough(view, newLocalPosition + marginPositions), () -> isUpdating = false);
+            queue.execute(() -> cover = coverThrough(view, deletionPosition), () -> isUpdating = false);
             queue.releaseAfterTasks(view::release);
         }
-        return intervals;
+        return deletionPosition == 0 ? IdCover.EMPTY : cover;
     }
 
-    private static IdIntervals coverThrough(IdView view, long position) {
-        List<IdInterval> parts = view.openSummaries.stream()
+    private IdCover coverThrough(IdView view, long position) {
+        Stream<IdInterval> sealed = view.openSummaries.stream()
                 .flatMap(file -> IdSummary.decode(file.readAll(), file.name).children().stream())
                 .filter(child -> child.name().getFirstPosition() <= position)
-                .flatMap(child -> child.intervals().asList().stream())
+                .flatMap(child -> child.intervals().asList().stream());
+        List<IdInterval> parts = Stream.concat(sealed, partitions.listRunIntervals(position).stream())
                 .toList();
-        return IdIntervals.cover(parts, MAX_INTERVAL_COUNT);
+        return new IdCover(IdIntervals.cover(parts, MAX_INTERVAL_COUNT), position);
     }
 }

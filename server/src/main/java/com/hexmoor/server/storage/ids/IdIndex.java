@@ -138,7 +138,7 @@ public final class IdIndex {
                 records,
                 this::claimFresh,
                 key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
-        archivedIntervals = new ArchivedIntervals(directory.queue, limits.partitionPositions());
+        archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
             if (stored != null) {
@@ -366,12 +366,14 @@ public final class IdIndex {
                 || (records.getLocalPosition() > 0
                         && partitions.getLocalIntervals().getCount() > 0);
         return new IdStatus(
-                pollArchivedIntervals().getIdCount(), (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
+                Math.max(pollArchivedIntervals().position(), records.getDeletionPosition()),
+                (needsProbe && probe.pollOutage(nowNanos)) || isStalled);
     }
 
-    /** Returns intervals that cover the sealed ordered ids whose checks may need the archive. */
-    public IdIntervals pollArchivedIntervals() {
-        return archivedIntervals.pollIntervals(view, records.getLocalPosition());
+    /** Returns intervals that cover the ids whose checks may need the archive. */
+    public IdCover pollArchivedIntervals() {
+        updateView();
+        return archivedIntervals.pollCover(view, records.getDeletionPosition());
     }
 
     /** Changes the budget of the filter and the buffers, which adapt in the background. */

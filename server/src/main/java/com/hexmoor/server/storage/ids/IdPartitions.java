@@ -115,6 +115,16 @@ final class IdPartitions {
         return localIntervals;
     }
 
+    /** Returns intervals that cover the hot and cold runs, and the open partitions through position. Only tasks may call it. */
+    List<IdInterval> listRunIntervals(long position) {
+        List<IdInterval> parts = localIntervals.asList();
+        histograms
+                .headMap(getNumber(position), true)
+                .values()
+                .forEach(histogram -> parts.addAll(histogram.listIntervals()));
+        return parts;
+    }
+
     IdIntervals getVersion2Intervals() {
         return version2Intervals;
     }

@@ -27,6 +27,11 @@ public interface IdRecords {
     /** Returns the position after which all records are on local disk. */
     long getLocalPosition();
 
+    /** Returns the position through which records are, or may soon be, only in the archive. */
+    default long getDeletionPosition() {
+        return getLocalPosition();
+    }
+
     boolean isInMemory(long position);
 
     /** Returns whether the record at position, and every earlier one, is decided and can no longer change. */

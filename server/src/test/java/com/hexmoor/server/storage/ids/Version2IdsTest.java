@@ -54,6 +54,21 @@ class Version2IdsTest {
     }
 
     @Test
+    void intervalsForTheGatewaysCoverTheOrderedIdsOfOpenPartitions() {
+        List<IdKey> stored = LongStream.rangeClosed(1, 5000)
+                .mapToObj(low -> new IdKey(KEYED_HASH.hashLongs(1, 0, low), 1, 0, low))
+                .toList();
+        IdIndexFixture fixture = openVersion2Index(stored, List.of());
+        fixture.localHistoryPosition = stored.size();
+
+        fixture.index.pollArchivedIntervals();
+        fixture.harness.runFor(Scheduler.SECOND);
+
+        IdIntervals intervals = fixture.index.pollArchivedIntervals().intervals();
+        assertThat(stored).allMatch(key -> intervals.contains(IdKey.getDomain(1, 0, key.low()), 0, key.low()));
+    }
+
+    @Test
     void sequencedCollidingIdsReadEachStoredRecordAFewTimes() {
         List<IdKey> stored =
                 Stream.generate(() -> createKeyWithHash(42)).limit(2000).toList();
