@@ -6,8 +6,8 @@
 
 **Cause.** The command created the cluster's directory only if the cluster had had no archive.
 
-**Fix.** It creates the directory whenever the normalized path changes. An unchanged path gets none, because its volume may be unmounted.
+**Fix.** If the normalized path changes, it creates the directory, or fails if that [may be a bare mount point](bare-mount-point.md). An unchanged path gets none, because its volume may be unmounted.
 
-**Cost.** As for a new cluster, the command cannot tell an empty store from a bare mount point, so the new volume must be mounted first.
+**Cost.** None.
 
 **Test.** `ClusterCommandTest.onlyAChangedArchivePathGetsADirectory`.

@@ -17,8 +17,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `GroupClock` | With one clock behind and one sequencer down, delayed samples could also hold the time back. |
 | `Membership` | The previous release did not store a layout that it took from a newer file, so such a node starts from an older layout after the upgrade. |
 | `ArchivedState` | Under a leader of the previous release, a restore can miss a revocation until an upgraded follower uploads the state. |
-| The previous release's `restore` | It does not carry `hash_secret`, and was not run on an archive that both releases wrote. |
-| `StatusClient` | It takes the first answer, which an isolated gateway gives soonest, and would then report no leader and lost majorities. |
 
 ## Possible crash or hang
 
@@ -34,8 +32,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
 | Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
-| `ledger add` | Seen once: it was not refused although the accounts then exceeded their share of the heap. The command had not returned after 20 s, and openings were refused. |
-| `cluster start` | Setting another `file:` archive on a cluster that has one creates no directory for it. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
 | `log export --follow` | It retries a wrong CA or host name without end. |
@@ -49,5 +45,4 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 None was run.
 
-- `cluster start --set archive_url`, like `init`, creates the cluster's directory on a bare mount point, which then passes for the archive.
 - An interrupted conversion of a version 2 catalog may never resume.

@@ -16,3 +16,9 @@ origin. It prints where it writes, and the instructions set `archive_url`.
 **Tests.** `RestoreCommandTest.unusedRehearsalInTheSameStoreIsSkipped`.
 
 `rehearsalWithoutAnArchiveUrlLeavesTheSourceStoreUnchanged` shows the remaining write, and is expected to fail.
+
+## Why it stays open
+
+A rehearsal and a real restore are the same command. The new cluster needs a store that all of its machines reach, and without `archive_url` the command knows only the source.
+A directory of the operator's machine would leave a real restore unable to start, and a refusal would break the released runbook when it is needed.
+A test for a live source would not help either: the old cluster of a rehearsal may be stopped. The write changes no object of the old cluster.

@@ -136,12 +136,7 @@ public final class ClusterCommand {
                     config.settings().withOverrides(options.createSettings().values())));
             if (!updated.equals(config)) {
                 ClusterValidator.validate(updated);
-                if (!Objects.equals(
-                        Archives.findStoreDirectory(config, files.directory()),
-                        Archives.findStoreDirectory(updated, files.directory()))) {
-                    // With an unchanged path, a missing directory may be a volume that is not mounted.
-                    Archives.prepareStore(updated, files.directory());
-                }
+                Archives.prepareChangedStore(config, updated, files.directory());
                 ClusterToml.write(files.getClusterFile(), updated);
                 command.commandLine()
                         .getErr()

@@ -7,6 +7,7 @@ import com.hexmoor.server.config.LedgerLists;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.monitoring.ClusterStatus;
+import com.hexmoor.server.replica.CapacityWarnings;
 import com.hexmoor.server.replica.recovery.MoveAdmission;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ import picocli.CommandLine.Parameters;
 public final class LedgerCommand {
     @Command(name = "add", description = "Create a ledger with three replicas and a standby, and wait until it serves.")
     static final class Add extends LayoutCommand {
+        /** An empty replica takes under 1% of the accounts' heap on a node with 128 MiB or more. */
+        private static final int MAX_ACCOUNT_HEAP_PERCENT = 98;
+
         @Parameters(paramLabel = "CODE", description = "3 to 12 letters and digits.")
         String code = "";
 
@@ -39,7 +43,8 @@ public final class LedgerCommand {
         protected void runCommand(HexmoorClient client) throws IOException, InterruptedException {
             String ledger = LedgerLists.normalize(List.of(code)).getFirst();
             boolean existed = fetchLayout(client).ledgers().contains(ledger);
-            Layout layout = changeLayout(client, current -> LayoutChanges.addLedger(current, ledger, nodeIds));
+            ClusterStatus initialStatus = StatusClient.fetchStatus(getFiles().directory());
+            Layout layout = changeLayout(client, current -> addLedger(current, ledger, nodeIds, initialStatus));
             long deadlineNanos = System.nanoTime() + getTimeout().toNanos();
             while (!isServed(StatusClient.fetchStatus(getFiles().directory()), ledger)) {
                 if (System.nanoTime() - deadlineNanos > 0) {
@@ -55,6 +60,24 @@ public final class LedgerCommand {
             getTextOutput()
                     .println("ledger " + ledger + (existed ? " already exists on " : " was added on ")
                             + String.join(", ", hostIds));
+        }
+
+        /** Like {@link LayoutChanges#addLedger}, but refuses a host whose accounts would no longer fit its heap. */
+        static Layout addLedger(Layout current, String ledger, List<String> hostIds, ClusterStatus status) {
+            Layout next = LayoutChanges.addLedger(current, ledger, hostIds);
+            List<String> newHostIds = next.nodes().stream()
+                    .filter(node -> node.ledgers().contains(current.ledgers().size()))
+                    .map(NodeConfig::id)
+                    .toList();
+            for (ClusterStatus.NodeReport node : status.nodes()) {
+                long percent = CapacityWarnings.parseAccountHeapPercent(node.warnings());
+                if (percent > MAX_ACCOUNT_HEAP_PERCENT && newHostIds.contains(node.id())) {
+                    throw new IllegalArgumentException(
+                            "node " + node.id() + " has no heap for another ledger, because accounts take " + percent
+                                    + "% of their share; restart it with a larger heap, or choose another with --nodes");
+                }
+            }
+            return next;
         }
 
         static boolean isServed(ClusterStatus status, String ledger) {

@@ -55,31 +55,47 @@ public final class StatusClient {
         }
     }
 
-    /** Asks one more gateway every HEDGE_DELAY_MILLIS, and returns the first answer. */
+    /**
+     * Asks one more gateway every HEDGE_DELAY_MILLIS until one reaches every node, and otherwise returns the answer with the
+     * most nodes. An isolated gateway can answer first, and reports every other node as down.
+     */
     private static ClusterStatus askGateways(ClientConfig config) throws IOException, InterruptedException {
         List<String> urls =
                 config.httpEndpoints().stream().limit(MAX_ASKED_GATEWAYS).toList();
         CompletionService<ClusterStatus> answers = new ExecutorCompletionService<>(
                 task -> Thread.ofPlatform().daemon().start(task));
         String failure = "client.toml has no http_endpoints";
+        ClusterStatus best = null;
         int askedCount = 0;
-        int failedCount = 0;
-        while (failedCount < urls.size()) {
+        int completedCount = 0;
+        while (completedCount < urls.size()) {
             if (askedCount < urls.size()) {
                 String url = urls.get(askedCount++);
                 answers.submit(() -> ClusterStatus.parseJson(MonitoringClient.fetchText(url + "/v1/status", config)));
             }
             Future<ClusterStatus> answer = answers.poll(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            if (answer == null) {
+                continue;
+            }
+            completedCount++;
             try {
-                if (answer != null) {
-                    return answer.get();
+                ClusterStatus status = answer.get();
+                if (countUpNodes(status) == status.nodes().size()) {
+                    return status;
                 }
+                best = best == null || countUpNodes(status) > countUpNodes(best) ? status : best;
             } catch (ExecutionException e) {
-                failedCount++;
                 failure = String.valueOf(
                         Objects.requireNonNullElse(e.getCause(), e).getMessage());
             }
         }
-        throw new IOException("no gateway reports the status: " + failure);
+        if (best == null) {
+            throw new IOException("no gateway reports the status: " + failure);
+        }
+        return best;
+    }
+
+    private static long countUpNodes(ClusterStatus status) {
+        return status.nodes().stream().filter(ClusterStatus.NodeReport::up).count();
     }
 }

@@ -112,6 +112,24 @@ class ClusterCommandTest {
     }
 
     @Test
+    void existingClusterCreatesNoDirectoryOnAPossibleMountPoint() throws IOException {
+        Path directory = root.resolve("cluster");
+        Path mountPoint = Files.createDirectory(root.resolve("volume"));
+        ClusterConfig config = LocalCluster.create(
+                        directory, new Topology(List.of("USD"), 1, 1, 0), new Settings(Map.of()))
+                .getConfig();
+        String[] arguments = {"cluster", "start", "--node", "absent", "--set", "archive_url=file:" + mountPoint};
+
+        runCommand(directory, arguments).assertFailedWith("mount its volume");
+        assertThat(mountPoint).isEmptyDirectory();
+        assertThat(LocalCluster.open(directory).getConfig()).isEqualTo(config);
+
+        Files.createDirectory(mountPoint.resolve(config.clusterId().toString()));
+        runCommand(directory, arguments);
+        assertThat(new ClusterFiles(directory).getClusterFile()).content().contains("file:" + mountPoint);
+    }
+
+    @Test
     void refusesBadOptionsInOneLine() {
         runCommand(root, "cluster", "start", "--ledgers", "USD,usd").assertFailedWith("USD is listed twice");
         runCommand(root, "cluster", "start", "--ledger-count", "0").assertFailedWith("must be 1 to");

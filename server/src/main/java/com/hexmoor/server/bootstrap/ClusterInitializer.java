@@ -42,8 +42,8 @@ public final class ClusterInitializer {
         String token = TokenSecrets.createSecret(new SecureRandom());
         ClusterConfig cluster = plan.createCluster(UUID.randomUUID(), TokenSecrets.hashSecret(token));
         ClusterValidator.validate(cluster);
-        createKeys(files, cluster);
         Archives.prepareStore(cluster, files.directory());
+        createKeys(files, cluster);
         // With an absolute path, a copy of client.toml alone works anywhere on a local cluster's machine.
         Path authorityFile = files.getAuthorityCertificateFile();
         boolean isLocal = cluster.nodes().stream().allMatch(NodeConfig::isLoopback);

@@ -8,9 +8,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Names the trends on a ledger node that will cause refusals or endanger the backup, while there is time to act. */
-final class CapacityWarnings {
+public final class CapacityWarnings {
     static final long SAMPLE_INTERVAL_NANOS = 10_000_000_000L;
 
     private static final long MAX_ARCHIVE_LAG_NANOS = 60_000_000_000L;
@@ -21,6 +22,8 @@ final class CapacityWarnings {
 
     private static final double MIN_DISK_DAYS = 7;
     private static final double MAX_ACCOUNT_HEAP_RATIO = 0.8;
+
+    private static final Pattern ACCOUNT_HEAP_WARNING = Pattern.compile("^accounts take ([0-9]+)%");
 
     /** One replica's figures. The counts start when it is opened. */
     record LedgerFigures(
@@ -86,6 +89,14 @@ final class CapacityWarnings {
                     + "% of the heap that they may use; openings are refused at 100%");
         }
         return warnings;
+    }
+
+    /** Returns the percentage of the accounts' heap that a node's warnings state, or 0 if they state none. */
+    public static long parseAccountHeapPercent(List<String> warnings) {
+        return warnings.stream()
+                .flatMap(warning -> ACCOUNT_HEAP_WARNING.matcher(warning).results())
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .reduce(0, Math::max);
     }
 
     private static void addWarning(

@@ -53,6 +53,12 @@ class CapacityWarningsTest {
                 .anyMatch(warning -> warning.startsWith("the archive lags"));
     }
 
+    @Test
+    void accountHeapPercentIsParsedFromItsWarning() {
+        assertThat(CapacityWarnings.parseAccountHeapPercent(warnings.listWarnings(List.of(HEALTHY), 100, 1.01)))
+                .isEqualTo(101);
+    }
+
     private List<String> sampleChecks(long checkCount, long decidedCount) {
         List<LedgerFigures> ledgers = List.of(HEALTHY, new LedgerFigures("USD", 0, 0, 0, 0, checkCount, decidedCount));
         warnings.addSample(ledgers);

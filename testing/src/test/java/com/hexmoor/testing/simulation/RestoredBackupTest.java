@@ -12,7 +12,6 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -106,7 +105,6 @@ class RestoredBackupTest {
     }
 
     @Test
-    @ExpectedFailure("the restored replicas' positions")
     void duplicateInAVersion2TailIsLoadedWithoutTheOldArchive() {
         checkVersion2Tails(1);
     }
@@ -116,8 +114,17 @@ class RestoredBackupTest {
         checkVersion2Tails(0);
     }
 
+    @Test
+    void duplicateOfARandomIdInAVersion2TailIsLoadedWithoutTheOldArchive() {
+        var random = new SplittableRandom(3);
+        checkVersion2Tails(1, createTransfers(2200, () -> TransferId.of(random.nextLong(1, Long.MAX_VALUE))));
+    }
+
     private void checkVersion2Tails(double oldArchiveFailureProbability) {
-        List<LedgerOperation> transfers = createTransfers(2200);
+        checkVersion2Tails(oldArchiveFailureProbability, createTransfers(2200));
+    }
+
+    private void checkVersion2Tails(double oldArchiveFailureProbability, List<LedgerOperation> transfers) {
         commitOperations(old.context, old.started.workload, transfers);
         commitOperations(old.context, old.started.workload, transfers.subList(0, 2));
         commitOperations(old.context, old.started.workload, createTransfers(1));

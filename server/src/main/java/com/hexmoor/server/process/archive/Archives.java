@@ -5,7 +5,10 @@ import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.storage.archive.RestoredArchive;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +28,28 @@ public final class Archives {
     /** Like {@link #openConfigured}, without the objects that a restore has yet to copy. */
     public static @Nullable Archive openOwnObjects(ClusterConfig cluster, Path clusterDirectory) {
         String url = cluster.settings().getString("archive_url", "");
-        return url.isEmpty() ? null : open(url, clusterDirectory, cluster.clusterId() + "/");
+        return url.isEmpty() ? null : openStore(url, cluster.clusterId(), clusterDirectory);
     }
 
     /**
      * Creates the directory of a cluster whose id or store is new, which is its nodes' proof that the store holds no earlier log.
-     * Returns that directory if it could not be created from this machine, and otherwise null.
+     * Returns that directory if it could not be created from this machine, and otherwise null. Throws
+     * IllegalArgumentException if it would be below a mount point whose volume is not mounted.
      */
     public static @Nullable Path prepareStore(ClusterConfig cluster, Path clusterDirectory) {
+        return prepareStore(cluster, clusterDirectory, MountTable.SYSTEM);
+    }
+
+    static @Nullable Path prepareStore(ClusterConfig cluster, Path clusterDirectory, MountTable mounts) {
         if (!(openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive)) {
             return null;
         }
         try {
+            Path mountPoint = mounts.findBareMountPoint(archive.getRoot(), clusterDirectory);
+            if (mountPoint != null) {
+                throw new IllegalArgumentException("archive_url is on the volume " + mountPoint
+                        + ", which /etc/fstab or a mount unit declares, but which is not mounted");
+            }
             archive.createRoot(archive.getRoot()
                     .normalize()
                     .startsWith(clusterDirectory.toAbsolutePath().normalize()));
@@ -46,11 +59,36 @@ public final class Archives {
         return archive.getStoreState() == Archive.StoreState.MISSING ? archive.getRoot() : null;
     }
 
+    /**
+     * Prepares the store of an existing cluster whose configuration changes from previous to updated. A volume that is not
+     * mounted may hold that cluster's log, so it throws IllegalArgumentException if only the operator can tell that it is new.
+     */
+    public static void prepareChangedStore(ClusterConfig previous, ClusterConfig updated, Path clusterDirectory) {
+        Path root = findStoreDirectory(updated, clusterDirectory);
+        if (root == null || root.equals(findStoreDirectory(previous, clusterDirectory)) || Files.isDirectory(root)) {
+            return;
+        }
+        // A mount point exists even without its volume.
+        boolean isNew = previous.settings().getString("archive_url", "").isEmpty()
+                || Files.notExists(Objects.requireNonNull(root.getParent()), LinkOption.NOFOLLOW_LINKS);
+        if (!isNew
+                || !root.startsWith(clusterDirectory.toAbsolutePath().normalize())
+                || prepareStore(updated, clusterDirectory) != null) {
+            throw new IllegalArgumentException("the new archive_url needs the directory " + root
+                    + "; mount its volume, and create that directory if the store is new");
+        }
+    }
+
     /** Returns the cluster's directory in a file: archive, and null for any other archive_url. */
-    public static @Nullable Path findStoreDirectory(ClusterConfig cluster, Path clusterDirectory) {
+    private static @Nullable Path findStoreDirectory(ClusterConfig cluster, Path clusterDirectory) {
         return openOwnObjects(cluster, clusterDirectory) instanceof DirectoryArchive archive
                 ? archive.getRoot().normalize()
                 : null;
+    }
+
+    /** Returns the objects of clusterId in the store at url. A relative path starts at clusterDirectory. */
+    public static Archive openStore(String url, UUID clusterId, Path clusterDirectory) {
+        return open(url, clusterDirectory, clusterId + "/");
     }
 
     public static Archive openCluster(String url, UUID clusterId) {

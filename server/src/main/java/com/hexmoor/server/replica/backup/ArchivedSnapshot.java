@@ -15,9 +15,12 @@ import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.SplitObject;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
+import com.hexmoor.server.storage.ids.SnapshotIdSearch;
+import com.hexmoor.server.storage.ids.Version2Hash;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot in a directory of the archive. Its manifest is written last. Methods block, and throw ArchiveException. */
@@ -99,6 +102,24 @@ record ArchivedSnapshot(Archive archive, String directory) {
                         idManifest,
                         name -> archive.readAll(getKey(new FileEntry(ReplicaPart.IDS, name, 0, false))))
                 .findLostKey();
+    }
+
+    /** openObject takes the key of an id file that this snapshot omits. */
+    SnapshotIdSearch createIdSearch(
+            SnapshotManifest manifest,
+            String ledgerCode,
+            Version2Hash version2Hash,
+            Function<String, DiskFile> openObject) {
+        return new SnapshotIdSearch(
+                SnapshotVerifier.readIdManifest(directory, getOwner(), manifest, this::openFile),
+                ledgerCode,
+                version2Hash,
+                name -> openFile(manifest.files().stream()
+                        .filter(entry ->
+                                entry.part() == ReplicaPart.IDS && entry.name().equals(name))
+                        .findFirst()
+                        .orElseThrow(() -> new CorruptDataException("snapshot=" + directory + " lacks file=" + name))),
+                openObject);
     }
 
     void delete() {

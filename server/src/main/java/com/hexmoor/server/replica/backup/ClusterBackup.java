@@ -190,7 +190,7 @@ public final class ClusterBackup {
 
     public long copyImages(Archive target, int pieceBytes, String sourceUrl, UUID sourceId, LostIdHandler lostIds) {
         List<LedgerBackup.CopiedSnapshot> snapshots =
-                mapper.mapItems(ledgers, ledger -> ledger.startImage(target, position, pieceBytes, lostIds));
+                mapper.mapItems(ledgers, ledger -> ledger.startImage(target, position, pieceBytes, sourceId, lostIds));
         List<LongSupplier> recordCopies = snapshots.stream()
                 .flatMap(snapshot -> snapshot.recordCopies().stream())
                 .toList();

@@ -14,6 +14,7 @@ import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -78,7 +79,8 @@ final class LedgerBackup {
      * Copies to target the snapshot of a cluster that continues after position. Its replicas read the later records in
      * pieces of about pieceBytes.
      */
-    CopiedSnapshot startImage(Archive target, long position, int pieceBytes, ClusterBackup.LostIdHandler lostIds) {
+    CopiedSnapshot startImage(
+            Archive target, long position, int pieceBytes, UUID sourceId, ClusterBackup.LostIdHandler lostIds) {
         var image = new RestoreImage(target, ledgerCode);
         SnapshotManifest snapshot = copySnapshot(image, position, lostIds);
         // The replicas seal and upload the later history and ids again as they execute it.
@@ -90,12 +92,18 @@ final class LedgerBackup {
                 ? 0
                 : ArchivedHistory.findFirstSegment(snapshot.files().stream().map(SnapshotManifest.FileEntry::name))
                         .orElseGet(() -> history.countSegments(inheritedPosition));
+        var inherited = new RestoreSource.LedgerExtent(ledgerCode, segmentCount, inheritedPosition);
         return new CopiedSnapshot(
-                new RestoreSource.LedgerExtent(ledgerCode, segmentCount, inheritedPosition),
+                inherited,
                 boundaries.stream()
                         .gather(Gatherers.windowSliding(2))
-                        .<LongSupplier>map(
-                                range -> () -> copyRecords(image, range.getFirst(), range.getLast(), pieceBytes))
+                        .<LongSupplier>map(range -> () -> {
+                            var duplicates = new UnresolvedDuplicates();
+                            long timeMillis =
+                                    copyRecords(image, range.getFirst(), range.getLast(), pieceBytes, duplicates);
+                            duplicates.copySearchedObjects(image, inherited, source, sourceId);
+                            return timeMillis;
+                        })
                         .toList());
     }
 
@@ -129,13 +137,15 @@ final class LedgerBackup {
     }
 
     /** The last mark is the start of the new log, in place of the old log's. */
-    private long copyRecords(RestoreImage image, long startPosition, long position, int pieceBytes) {
+    private long copyRecords(
+            RestoreImage image, long startPosition, long position, int pieceBytes, UnresolvedDuplicates duplicates) {
         var records = new ByteWriter();
         var reader = new ArchivedHistory(history);
         var timeMillis = new AtomicLong();
         for (long afterPosition = startPosition; afterPosition < position; ) {
             long endPosition = readRecords(reader, afterPosition, position, pieceBytes, records.clear());
             visitRecords(records, record -> timeMillis.setPlain(record.timeMillis));
+            duplicates.addRecords(records);
             image.addRecords(afterPosition, endPosition, records);
             afterPosition = endPosition;
         }

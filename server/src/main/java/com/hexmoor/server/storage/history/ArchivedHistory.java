@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -255,6 +256,24 @@ public final class ArchivedHistory {
                 .takeWhile(position -> position < beforePosition)
                 .boxed()
                 .toList();
+    }
+
+    /** Returns the keys of those among the first maxSegmentCount segments that hold any of positions. */
+    public List<String> listSegmentKeys(NavigableSet<Long> positions, long maxSegmentCount) {
+        var keys = new ArrayList<String>();
+        long number = 0;
+        for (Long next = positions.higher(0L);
+                next != null;
+                next = positions.higher(readRange(number++).lastPosition())) {
+            long position = next;
+            number = SegmentRange.findFirst(
+                    number, maxSegmentCount, this::readRange, range -> range.lastPosition() >= position);
+            if (number == maxSegmentCount) {
+                break;
+            }
+            keys.add(getKey(number, HistoryFormat.SEGMENT_SUFFIX));
+        }
+        return keys;
     }
 
     String getKey(long number, String suffix) {

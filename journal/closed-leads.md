@@ -1,0 +1,7 @@
+# Closed leads
+
+Suspected bugs that a test or a closer reading ruled out.
+
+| Where | Lead | Evidence |
+|---|---|---|
+| The previous release's `restore` | It does not carry `hash_secret`. | An id index keeps its own key. After that command restored an archive that both releases had written, 2,400 of 2,400 retries returned their first result on this release, and `verify` passed. |
