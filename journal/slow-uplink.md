@@ -12,7 +12,10 @@ The ping waits behind the frame, so the gateway seemed silent, and the next conn
 
 ## Fix
 
-Each connection that is left for silence doubles the timeout, up to 16 times its value, until a call is answered. The progress of writes cannot be used, because the kernel buffers the whole frame. Released clients keep the defect.
+Each connection that is left for silence doubles the timeout, up to 16 times its value, until a call is answered. The progress of writes cannot be used, because the kernel buffers the whole frame.
+
+That was incomplete. A second independent test found that at 2 Mbit/s the 3 s stall timeout restarted the frame instead, and at 400 kbit/s the gateway's 15 s limit for one frame.
+The client now sends frames of about 16 KiB, whose results show progress to every timer. The same submission then took 6.8 s at 2 Mbit/s and 13.6 s at 1 Mbit/s. Released clients keep the defect.
 
 ## Cost
 
@@ -20,4 +23,4 @@ If two gateways fall silent in turn with no answer between, the second is left l
 
 ## Test
 
-`ClientSessionTest.uploadThatOutlastsTheFailoverTimeoutArrives`.
+`ClientSessionTest.uploadThatOutlastsTheFailoverTimeoutArrives` and `batchWhoseUploadOutlastsTheStallTimeoutCommits`.

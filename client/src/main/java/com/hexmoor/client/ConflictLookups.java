@@ -3,6 +3,7 @@ package com.hexmoor.client;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
@@ -102,11 +103,11 @@ final class ConflictLookups {
         }
         try {
             return dispatcher
-                    .sendRequest(request, timeoutNanos)
+                    .enqueueRequest(request, new RetrySchedule(System.nanoTime(), timeoutNanos))
                     .thenApply(reply -> ReplyMapper.createLogEntries(
                             (Reply.Records) reply, dispatcher.getSession().getLedgers()))
                     .thenApply(entries -> entries.get(0).result());
-        } catch (IllegalStateException clientClosed) {
+        } catch (HexmoorException clientClosed) {
             return CompletableFuture.failedFuture(clientClosed);
         }
     }

@@ -249,29 +249,29 @@ public final class HexmoorClient implements AutoCloseable {
     /** Reads one page of a statement. It fails with not_found if the account does not exist. */
     public CompletableFuture<StatementPage> readStatement(StatementQuery query) {
         if (query.cursor() != null) {
-            return readStatementPage(query);
+            return call(Reply.Statement.class, () -> createStatementRequest(query))
+                    .thenApply(ReplyMapper::createStatementPage);
         }
         // A replica would have to search its whole history to learn that an account was never opened.
         AccountKey key = query.account();
+        RetrySchedule schedule = dispatcher.startCall(timeoutNanos);
         return readAccount(key.ledger(), key.account())
                 .thenCompose(account -> account.isPresent()
-                        ? readStatementPage(query)
+                        ? dispatcher.enqueueRequest(createStatementRequest(query), schedule)
                         : CompletableFuture.failedFuture(
-                                new HexmoorException(ResultCode.NOT_FOUND, "account " + key + " does not exist")));
+                                new HexmoorException(ResultCode.NOT_FOUND, "account " + key + " does not exist")))
+                .thenApply(reply -> ReplyMapper.createStatementPage((Reply.Statement) reply));
     }
 
-    private CompletableFuture<StatementPage> readStatementPage(StatementQuery query) {
-        return call(
-                        Reply.Statement.class,
-                        () -> new Request.ReadStatement(
-                                getDefaultMinPosition(),
-                                getIndex(query.account().ledger()),
-                                query.account().account(),
-                                query.from() == null ? 0 : convertToMillis(query.from()),
-                                query.to() == null ? Long.MAX_VALUE : convertToMillis(query.to()),
-                                Objects.requireNonNullElse(query.cursor(), ""),
-                                checkLimit(query.limit())))
-                .thenApply(ReplyMapper::createStatementPage);
+    private Request createStatementRequest(StatementQuery query) {
+        return new Request.ReadStatement(
+                getDefaultMinPosition(),
+                getIndex(query.account().ledger()),
+                query.account().account(),
+                query.from() == null ? 0 : convertToMillis(query.from()),
+                query.to() == null ? Long.MAX_VALUE : convertToMillis(query.to()),
+                Objects.requireNonNullElse(query.cursor(), ""),
+                checkLimit(query.limit()));
     }
 
     /** Reads up to limit accounts from the number firstAccount on, at exactly position or {@link #LATEST}. */

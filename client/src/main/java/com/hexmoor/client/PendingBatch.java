@@ -22,6 +22,9 @@ final class PendingBatch extends PendingCall {
     private static final System.Logger LOGGER = System.getLogger(PendingBatch.class.getName());
     private static final int MIN_COMPACTION_COUNT = 16;
 
+    /** A gateway answers only whole frames, so on a slow uplink a larger one would look like a stall, and be resent. */
+    private static final int TARGET_FRAME_BYTES = 16 << 10;
+
     // An operation with neither IN_FLIGHT nor DONE waits to be sent.
     private static final int IN_FLIGHT = 1;
     private static final int DONE = 2;
@@ -118,7 +121,7 @@ final class PendingBatch extends PendingCall {
         return remainingCount < previousCount;
     }
 
-    /** Sends the waiting operations in order: one frame for each run of consecutive numbers. */
+    /** Sends the waiting operations in order: a frame has consecutive numbers, and about TARGET_FRAME_BYTES at most. */
     @Override
     void sendUnsent(long nowNanos, Consumer<ByteWriter> send) {
         int end = 0;
@@ -129,7 +132,10 @@ final class PendingBatch extends PendingCall {
             }
             int firstIndex = getOriginalIndex(start);
             for (end = start;
-                    end < states.length && isUnsent(end) && getOriginalIndex(end) == firstIndex + end - start;
+                    end < states.length
+                            && isUnsent(end)
+                            && getOriginalIndex(end) == firstIndex + end - start
+                            && operations.getByteCount(start, end) < TARGET_FRAME_BYTES;
                     end++) {
                 states[end] |= IN_FLIGHT;
             }

@@ -11,8 +11,10 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -339,6 +341,28 @@ class ClientSessionTest implements ResultListener {
         findCurrentLink().sendCommit(1);
 
         assertThat(results).containsExactly(entry(1L, ResultCode.COMMITTED));
+    }
+
+    @Test
+    void batchWhoseUploadOutlastsTheStallTimeoutCommits() {
+        timeoutMillis = 60_000;
+        connect(2, true);
+        submit(LongStream.rangeClosed(1, 10_000).toArray());
+        Map<FakeGateways.Link, Integer> uploadedBytes = new HashMap<>();
+        while (results.size() < 10_000) {
+            advanceTime(GatewayConnector.TICK_MILLIS, false);
+            FakeGateways.Link link = findCurrentLink();
+            // The uplink carries 20 KB/s, and only idle connections answer their probes.
+            int byteCount = uploadedBytes.merge(link, 20 * GatewayConnector.TICK_MILLIS, Integer::sum);
+            if (!link.submissions.isEmpty()
+                    && byteCount >= link.submissions.get(0).byteCount()) {
+                uploadedBytes.put(link, 0);
+                link.submissions.remove(0).ids().forEach(link::sendCommit);
+            }
+            answerLinks(link.gateway);
+        }
+
+        assertThat(Set.copyOf(results.values())).containsExactly(ResultCode.COMMITTED);
     }
 
     @Test

@@ -46,6 +46,9 @@ final class FakeGateways implements GatewayTransport {
         return getLastLink();
     }
 
+    /** One SUBMIT frame. */
+    record Submission(int byteCount, List<Long> ids) {}
+
     /** One connection. Operations are named by the low half of their id. */
     static final class Link implements Connection {
         final int gateway;
@@ -53,6 +56,7 @@ final class FakeGateways implements GatewayTransport {
         final List<Long> receivedIds = new ArrayList<>();
         final List<RequestFrame> requests = new ArrayList<>();
         final List<RequestFrame> probes = new ArrayList<>();
+        final List<Submission> submissions = new ArrayList<>();
         int unansweredPingCount;
         boolean isResumePending;
         boolean isClosed;
@@ -159,12 +163,15 @@ final class FakeGateways implements GatewayTransport {
         }
 
         private void receiveOperations(ByteReader in) {
+            var submission = new Submission(in.getRemaining(), new ArrayList<>());
+            submissions.add(submission);
             long number = in.readVarint();
             in.readVarint();
             Operation operation = new Operation();
             while (in.hasRemaining()) {
                 OperationCodec.decode(new ByteReader(in.readSizedBytes()), operation);
                 receivedIds.add(operation.idLow);
+                submission.ids().add(operation.idLow);
                 numbersById.put(operation.idLow, number++);
             }
         }

@@ -8,20 +8,25 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.model.AccountKey;
 import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
+import com.hexmoor.protocol.model.StatementQuery;
 import com.hexmoor.protocol.model.Status;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -239,6 +244,52 @@ class HexmoorClientTest {
         assertThat(ConflictLookups.addOriginal(conflict, List.of(rejected, committed), 3))
                 .isEqualTo(conflict.withOriginal(committed));
         assertThat(ConflictLookups.addOriginal(conflict, List.of(rejected), 2)).isEqualTo(conflict);
+    }
+
+    /** No test can order close() inside the start of a lookup, so this one repeats the race. */
+    @Test
+    void conflictThatRacesWithCloseCompletes() throws Exception {
+        Result conflict = Result.fromOutcome(null, Outcome.ID_CONFLICT, 1, 0);
+        for (int round = 0; round < 500; round++) {
+            var dispatcher = new Dispatcher(gateways, executor, "token", ClientOptions.DEFAULTS);
+            CompletableFuture<Void> connected = dispatcher.connect();
+            executor.execute(() -> gateways.getLastLink().sendWelcome());
+            connected.get();
+            var startedCount = new AtomicInteger();
+            var results = new ArrayList<Result>();
+            Future<?> started = executor.submit(() -> {
+                while (startedCount.getAndIncrement() < 200) {
+                    new ConflictLookups(dispatcher)
+                            .completeResult(
+                                    createTransfer(1, "USD"),
+                                    conflict,
+                                    System.nanoTime() + TimeUnit.MINUTES.toNanos(1),
+                                    results::add);
+                }
+            });
+            while (startedCount.get() == 0) {
+                Thread.onSpinWait();
+            }
+
+            dispatcher.close();
+
+            started.get();
+            assertThat(results).hasSize(200);
+        }
+    }
+
+    @Test
+    void statementOfAClosedClientFailsWithARefusal() {
+        var statement = client.readStatement(new StatementQuery(new AccountKey("USD", 1), null, null, null, 1));
+        executor.execute(() -> {
+            client.close();
+            gateways.getLastLink()
+                    .sendReply(0, new Reply.Balances(1, List.of(new Reply.Account(1, 0, 0, Operation.STATE_OPEN))));
+        });
+
+        assertThatThrownBy(statement::join)
+                .hasCauseInstanceOf(HexmoorException.class)
+                .hasMessageContaining("closed");
     }
 
     private static Transfer createTransfer(long id, String ledger) {
