@@ -7,10 +7,9 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.lang.System.Logger.Level;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,9 @@ final class SegmentRepair {
     /** A copy that does not fit on the disk is not worth fetching often. */
     private static final long LOW_DISK_RETRY_INTERVAL_NANOS = 5_000_000_000L;
 
+    /** A peer that lacked a segment may have copied it from the third sequencer since. */
+    private static final long REPEAT_INTERVAL_NANOS = 5_000_000_000L;
+
     private record Request(Raft.IndexRange range, int peer) {}
 
     private final RaftState state;
@@ -38,8 +40,8 @@ final class SegmentRepair {
     private final BackgroundQueue readQueue;
     private final PeerLinks links;
 
-    /** The requests for needed gaps to which the peer has answered that it has no segment there. */
-    private final Set<Request> unavailableRequests = new HashSet<>();
+    /** The requests for needed gaps to which the peer has answered that it has no segment there, and when. */
+    private final Map<Request, Long> unavailableRequests = new HashMap<>();
 
     private @Nullable Request lastRequest;
     private List<Raft.IndexRange> neededGaps = List.of();
@@ -58,7 +60,7 @@ final class SegmentRepair {
     void setNeededGaps(List<Raft.IndexRange> gaps) {
         if (!gaps.equals(neededGaps)) {
             neededGaps = gaps;
-            unavailableRequests.removeIf(request -> !gaps.contains(request.range));
+            unavailableRequests.keySet().removeIf(request -> !gaps.contains(request.range));
             nextRequestNanos = requestLink == null ? 0 : nextRequestNanos;
         }
     }
@@ -85,7 +87,7 @@ final class SegmentRepair {
             requestLink = null;
         }
         nextRequestNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        List<Request> requests = listRequests();
+        List<Request> requests = listRequests(nowNanos);
         if (requests.isEmpty() || log.getDiskSpace() == DiskSpace.EXHAUSTED) {
             return;
         }
@@ -103,12 +105,16 @@ final class SegmentRepair {
         }
     }
 
-    /** Closes link if the read fails, because an empty reply would let the peer report ready without the segment. */
+    /** Closes link if it cannot send its segment yet, because an empty reply would let the peer report ready without it. */
     void onFetchSegment(Link link, ByteReader message) {
         Map.Entry<Long, Segment> found = log.getSegments().ceilingEntry(message.readVarint());
-        long limitIndex = Math.min(message.readVarint(), state.getCommitIndex() + 1);
+        long limitIndex = message.readVarint();
         if (found == null || found.getKey() >= limitIndex) {
             link.send(encodeReply(List.of()));
+            return;
+        }
+        if (found.getKey() > state.getCommitIndex()) {
+            link.close();
             return;
         }
         log.read(
@@ -128,7 +134,9 @@ final class SegmentRepair {
         nextRequestNanos = state.runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
         List<LogEntry> entries = RaftMessage.decodeEntries(message);
         if (entries.isEmpty()) {
-            if (lastRequest != null && neededGaps.contains(lastRequest.range) && unavailableRequests.add(lastRequest)) {
+            if (lastRequest != null
+                    && neededGaps.contains(lastRequest.range)
+                    && unavailableRequests.put(lastRequest, state.runtime.getNanoTime()) == null) {
                 nextRequestNanos = 0;
             }
             return;
@@ -150,13 +158,14 @@ final class SegmentRepair {
         }
     }
 
-    /** A request that a peer could not serve is repeated only when no other remains. */
-    private List<Request> listRequests() {
+    /** A request that a peer could not serve is repeated after REPEAT_INTERVAL_NANOS, or when no other remains. */
+    private List<Request> listRequests(long nowNanos) {
         List<Request> requests = Stream.concat(findDamagedSegments().stream(), neededGaps.stream())
                 .flatMap(range -> state.peers.stream().map(peer -> new Request(range, peer)))
                 .toList();
         List<Request> unanswered = requests.stream()
-                .filter(request -> !unavailableRequests.contains(request))
+                .filter(request -> !unavailableRequests.containsKey(request)
+                        || nowNanos - unavailableRequests.get(request) > REPEAT_INTERVAL_NANOS)
                 .toList();
         return unanswered.isEmpty() ? requests : unanswered;
     }

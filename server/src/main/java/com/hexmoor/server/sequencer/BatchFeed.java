@@ -27,6 +27,7 @@ final class BatchFeed {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final long HEARTBEAT_INTERVAL_NANOS = 50_000_000;
     private static final long BACKPRESSURE_RETRY_NANOS = 2_000_000;
+    private static final long READ_TIMEOUT_NANOS = 2_000_000_000;
 
     private static final class Subscription {
         final Link link;
@@ -51,8 +52,14 @@ final class BatchFeed {
     private final ByteWriter out = new ByteWriter();
     private final IntArrayList batchOffsets = new IntArrayList();
     private final CompactSender sender;
+    private final NodeRuntime runtime;
+    private int pendingReadCount;
+
+    /** When the oldest pending read reached the head of readQueue. */
+    private long readStartNanos;
 
     BatchFeed(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState, CompactSender sender) {
+        this.runtime = runtime;
         this.sender = sender;
         this.raft = raft;
         this.log = log;
@@ -88,8 +95,9 @@ final class BatchFeed {
         }
         if (nowNanos >= subscription.nextHeartbeatNanos) {
             subscription.nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
-            // Silence tells the relay to move to a sequencer that is current.
-            if (raft.isCurrent() && !subscription.isEnded) {
+            boolean isReadHung = subscription.isReading && nowNanos - readStartNanos > READ_TIMEOUT_NANOS;
+            // Silence tells the relay to move to a sequencer that is current and can read its log.
+            if (raft.isCurrent() && !subscription.isEnded && !isReadHung) {
                 subscription.link.send(startMessage());
             }
         }
@@ -121,9 +129,14 @@ final class BatchFeed {
             return;
         }
         subscription.isReading = true;
+        if (pendingReadCount++ == 0) {
+            readStartNanos = runtime.getNanoTime();
+        }
         log.readAfterPosition(
                 readQueue, position, raft.getCommitIndex(), MAX_MESSAGE_BYTES, entries -> entries, result -> {
                     subscription.isReading = false;
+                    pendingReadCount--;
+                    readStartNanos = runtime.getNanoTime();
                     if (subscription.equals(subscriptions.get(subscription.link))) {
                         sendEntries(subscription, result.orElse(List.of()));
                     }

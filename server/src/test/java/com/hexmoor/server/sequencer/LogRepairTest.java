@@ -4,16 +4,22 @@ import static com.hexmoor.server.sequencer.SequencerGroup.USD;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.server.wire.LogCursor;
+import com.hexmoor.server.wire.MessageType;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A sequencer is ready only when its disk has every entry that it is responsible for. */
 class LogRepairTest {
     private static final int HEADER_BYTES = 32;
+    private static final int FETCH_SEGMENT = 8;
 
     private final SequencerGroup group = new SequencerGroup(1, Map.of("log_cache_bytes", "0"));
     private final SimulatedNetwork network = group.cluster.getNetwork();
@@ -151,6 +157,75 @@ class LogRepairTest {
         group.commitChunks(USD, 20);
         group.checkAcknowledgements();
         group.checkSlices(follower, USD, LogCursor.START);
+    }
+
+    @Test
+    void repeatsARequestToAPeerThatHasCopiedTheSegmentSince() {
+        deleteFirstSegment();
+        group.getMachine(otherFollower).crash();
+        group.getMachine(otherFollower).getDisk().delete(firstSegment);
+        SimulatedDisk leaderDisk = group.getMachine(leader).getDisk();
+        leaderDisk.flipBit(firstSegment, 700, 3);
+        group.start(follower);
+        group.start(otherFollower);
+        group.scheduler.runFor(10 * SECOND);
+
+        network.block(leader, follower);
+        leaderDisk.flipBit(firstSegment, 700, 3);
+
+        group.waitUntil(
+                "the segment is copied", () -> group.listSegments(follower).contains(firstSegment));
+    }
+
+    @Test
+    void uncommittedSegmentIsNotReportedAsMissing() {
+        group.commitChunks(USD, 1);
+        for (int peer : List.of(follower, otherFollower)) {
+            network.block(leader, peer);
+            network.block(peer, leader);
+        }
+        group.runOnGateway(0, gateway -> gateway.appendTransfers(USD, 100));
+        group.scheduler.runFor(SECOND);
+        assertThat(group.listSegments(leader)).hasSize(2);
+
+        List<Integer> replyTypes = sendFromRelay(
+                leader, new ByteWriter().writeByte(FETCH_SEGMENT).writeVarint(2).writeVarint(1000));
+        group.scheduler.runFor(SECOND);
+        assertThat(replyTypes).isEmpty();
+
+        replyTypes = sendFromRelay(
+                leader,
+                new ByteWriter().writeByte(FETCH_SEGMENT).writeVarint(999).writeVarint(1000));
+        group.scheduler.runFor(SECOND);
+        assertThat(replyTypes).hasSize(1);
+    }
+
+    @Test
+    void sequencerWhoseReadHangsStopsItsHeartbeats() {
+        group.commitChunks(USD, 50);
+        group.checkAcknowledgements();
+        group.getMachine(follower).setTaskDelayNanos(100_000 * SECOND);
+
+        List<Integer> replyTypes = sendFromRelay(
+                follower,
+                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(0));
+        group.scheduler.runFor(3 * SECOND);
+        assertThat(replyTypes).containsOnly(MessageType.BATCHES);
+        replyTypes.clear();
+        group.scheduler.runFor(SECOND);
+
+        assertThat(replyTypes).isEmpty();
+    }
+
+    /** Replaces the first relay with one that sends request, and returns a live list of the types of its replies. */
+    private List<Integer> sendFromRelay(int sequencer, ByteWriter request) {
+        var replyTypes = new ArrayList<Integer>();
+        group.cluster.getMachine(3).crash();
+        group.cluster.getMachine(3).start(runtime -> {
+            runtime.connect(sequencer).send(request);
+            return new ScriptedNode((_, reply) -> replyTypes.add(reply.readByte()));
+        });
+        return replyTypes;
     }
 
     private void deleteFirstSegment() {
