@@ -14,10 +14,9 @@ It ignores a correction of 50 ms at once, because real clocks always differ a li
 
 Learning the rate of the own oscillator was considered and not built: an estimated rate has an error, which accumulates for as long as the peer is down.
 
-**What remains.** A drift of the leader that begins while a sequencer is down still moves batch time. No fix exists with two clocks: a leader that starts to run fast
-receives the same samples, by its own clocks, as a right leader whose follower starts to run slow, and the right answers differ. The same holds for two sequencers that start with
-`trusted_sequencers` and different clocks. An alert now reports the disagreement.
+**What remained.** A drift of the leader that began while a sequencer was down still moved batch time. We concluded that no fix exists with two clocks, and overlooked
+that [other nodes have clocks too](clock-witnesses.md).
 
 **Cost.** Two more links for each sequencer, with five requests a second on each. The probe is an existing message, which the previous release answers.
 
-**Tests.** `SequencerClockTest.ignoresDriftOfNewLeader` and the tests after it. `ignoresDriftOfLeaderThatBeginsWhileOneSequencerIsDead` is an expected failure.
+**Tests.** `SequencerClockTest.ignoresDriftOfNewLeader` and the tests after it.

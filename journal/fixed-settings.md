@@ -10,9 +10,10 @@
 **Fix.** A greeting has all three, and nodes that differ refuse each other. `restore` refuses a change of any. A checkpoint stores `hash_range_bits`, as an empty range that format
 version 2 ignores.
 
-**Rejected, not built.** Recording the values in the log would also cover an empty replica that starts after all three sequencers have restarted with the same wrong value. Every replica with data
-exits in that case, and names the setting, but the sequencers archive the wrong value until it is corrected. `archiveKeepsAFixedSettingThatAllSequencersHaveChanged` shows this, and is expected to fail.
+**Second fix.** That missed a restart of all three sequencers with the same wrong value: they archived it, and served an empty replica that had it too. The log now records the
+values in its no-ops, and a sequencer with others handles no message and reports the setting. A leader records them only after a replica with data has reported over a compared link.
+Recording them at the first election would make a mistake during the upgrade permanent.
 
 **Cost.** About 8 bytes in a greeting and 17 in a checkpoint. A node with a wrong value is cut off, whatever its role. Nodes of link protocol version 2 are not compared.
 
-**Tests.** `ArchivedConfigurationTest.emptyNodeWithAnotherFixedSettingIsRefused`, `RestoreCommandTest.changeOfAFixedSettingIsRefused`, `OutcomeHashTest`.
+**Tests.** `ArchivedConfigurationTest.emptyNodeWithAnotherFixedSettingIsRefused` and the two tests after it, `RestoreCommandTest.changeOfAFixedSettingIsRefused`, `OutcomeHashTest`.

@@ -12,6 +12,9 @@
 
 **Cost.** A read of a compacted segment takes up to one block more from the disk.
 
-**Still open.** A pinned log cannot grow forever. By calculation, a segment of 65,536 small entries now takes at most 22 KB in place of 2.8 MB, so a 256 MiB sequencer at 1,000 batches/s reaches the limit after more than a day in place of 27 minutes. Then, or when the disks fill first, every ledger still stops. Refusing only the ledgers that pin segments needs a change of the gateways' protocol.
+**Second fix.** A pinned log cannot grow forever, so every ledger still stopped once the compacted index or the disk was full. The leader's heartbeat now names the ledgers that
+pin more than their share of the segments, and gateways refuse those as `ledger_unavailable`. Dropping their chunks alone would not do, because a session's chunks are ordered, and the other ledgers' would wait
+behind them. The leader drops them only at 1.25 times the limit, which a gateway of the previous release can reach. This also confines the segments that a restarted sequencer keeps for a ledger without reports.
+It costs one byte in a heartbeat and a bit test for each ledger of an operation, and the index can exceed its limit by about a third.
 
-**Test.** `LogIndexTest`. Its `fullCompactedIndexDoesNotStopOtherLedgers` is the expected failure.
+**Tests.** `LogIndexTest`, `PinnedLogTest`.

@@ -10,9 +10,12 @@ It then appended its siblings' history, and followed the new log with a state of
 **Fix.** A sibling seldom has a mark at the replica's cursor, so it cannot compare checksums. The request now names the position and batch time of the replica's last record, and the
 end of its history. A sibling whose local records differ there sends nothing, and the replica reports the contradiction.
 
-**Still open.** A sequencer lets a replica skip dropped log segments that have no operation of its ledger, and no longer has their checksums. The same replica can
-join the new log that way. Refusing the log after a sibling's contradiction would also stop a correct replica whose sibling is the wrong one, so we did not build that.
+**Second fix.** A sequencer let the same replica skip dropped log segments, whose checksums it no longer has. The request for a slice now has that record too, and the sequencer compares it with
+the position and time of the ledger's last batch before its next segment. The position alone would miss a new log with as many operations of the ledger. The times are in a no-op after each snapshot, because the
+previous release cannot read a longer snapshot. Refusing the log after a sibling's contradiction was not built: it needs a running sibling, and would stop a correct replica whose sibling is the wrong one.
 
-**Cost.** One more block read for each request. Earlier releases ignore the added fields.
+**Limits.** In a segment that the previous release started, only the positions are compared. A replica with no local record is not compared.
 
-**Tests.** In `ReplicaDamageTest`, `replicaOfAnotherLogDoesNotAppendItsSiblingsHistory`, and `replicaOfAnotherLogDoesNotSkipADroppedLogSegment`, which is expected to fail.
+**Cost.** One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
+
+**Tests.** The three in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.

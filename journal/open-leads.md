@@ -14,9 +14,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
 | `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
 | A change of `archive_url` | Files that are archived and deleted locally between the copy and the restart may never reach the new store. |
-| `GroupClock` | With one clock behind and one sequencer down, delayed samples could also hold the time back. |
-| `Membership` | The previous release did not store a layout that it took from a newer file, so such a node starts from an older layout after the upgrade. |
-| `ArchivedState` | Under a leader of the previous release, a restore can miss a revocation until an upgraded follower uploads the state. |
 
 ## Possible crash or hang
 
@@ -24,9 +21,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | [Admission with a lost ledger](waiting-work-admission.md) | A pipeline of transfers that each spend the previous credit can pass the probe, and a chain from a stall's first 200 ms has no limit. Either could pause a node. |
 | `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. A check also waits if its account's undecided amounts sum to 2^63 or more. |
-| `BatchFeed` | A sequencer whose read hangs still sends heartbeats, so its relay may stay on it and stall the zone. |
-| `SegmentRepair` | While one peer is down, the other's empty answer is not requested again. A peer also answers empty for a segment above its commit index. |
-| `LogRetention` | A restarted sequencer keeps every segment of a lost ledger. Two such ledgers in turn might fill `log_index_bytes`. |
 | `BalanceReader` | One ledger's stalled reads can take a node's whole limit, so that another ledger's large read is cancelled repeatedly. |
 | `ReplicaQueries` | An old query to a named node that waits for a lost ledger blocks all account pages from checkpoints. |
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |

@@ -15,7 +15,10 @@ uploader's configuration, not from the log, so an edited `cluster.toml` could ha
 
 **Cost.** No format changes. Such a rollback now needs a restore. Speed was not measured.
 
-**Limits.** A rollback that loses only layout changes is still undetected. By reading, so is one whose token changes are only in `cluster/states/`, as after a follower's
-upload or damage to `cluster/state`, and one that loses a single change while the leader adds a new `admin_token_hash`. The halted cluster's gateways still have the old token table.
+**Second fix.** A rollback that lost only layout changes was still undetected, and so was one whose token changes were only in `cluster/states/`. The archived state now also has
+the version of the log's own layout, which no file can change, and a sequencer's first read includes the newest object of `cluster/states/`. A halted leader finishes no move, since
+that would raise its version. This costs one field, which earlier releases ignore, and up to two reads at a start.
 
-**Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, and `rollbackOfAnArchivedLayoutChangeIsDetected`, which is expected to fail.
+**Limits.** By reading, a rollback that loses a single token change is undetected if the leader also adds a new `admin_token_hash`. The halted cluster's gateways still have the old token table.
+
+**Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, `rollbackOfAnArchivedLayoutChangeIsDetected`, `rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected`.

@@ -42,6 +42,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerSupport;
 import com.hexmoor.server.runtime.WorkerPool;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
@@ -311,6 +312,16 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public boolean isLayoutDisputed() {
         return membership.isLayoutDisputed();
+    }
+
+    @Override
+    public boolean hasPeerArchive(int peer) {
+        return membership.hasPeerArchive(peer);
+    }
+
+    @Override
+    public PeerSupport getClockSupport(Link link) {
+        return membership.getClockSupport(link);
     }
 
     @Override

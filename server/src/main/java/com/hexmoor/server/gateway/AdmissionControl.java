@@ -320,7 +320,7 @@ final class AdmissionControl {
         RefusalCause cause = null;
         for (int index = 0; index < operation.participantCount; index++) {
             LedgerGate gate = gates[operation.participants[index]];
-            if (!gate.isAvailable) {
+            if (!gate.isAvailable || sequencer.isLedgerRefused(operation.participants[index])) {
                 return gate.unavailable;
             }
             cause = gate.isLagExcessive() ? gate.lagging : cause;

@@ -13,6 +13,8 @@ import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.runtime.PeerSupport;
+import com.hexmoor.server.wire.MessageType;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,8 @@ public final class Membership implements Node {
     public static final int NEWEST_PROTOCOL = Greeting.NEWEST_PROTOCOL;
 
     /**
-     * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, and whether the node has an archive.
-     * Protocol version 2 sends only the first, with a confirmed layout.
+     * A {@link Greeting}, whether its layout is confirmed, the {@link FixedSettings}, whether the node has an archive, and
+     * whether it answers FETCH_CLOCK. Protocol version 2 sends only the first, with a confirmed layout.
      */
     static final int GREETING = 120;
 
@@ -58,6 +61,7 @@ public final class Membership implements Node {
         final ArrayDeque<ByteReader> heldMessages = new ArrayDeque<>(0);
         long heldBytes;
         boolean peerHasArchive;
+        PeerSupport clockSupport = PeerSupport.UNKNOWN;
 
         @Nullable
         Greeting peerGreeting;
@@ -83,6 +87,7 @@ public final class Membership implements Node {
     private final Consumer<ClusterConfig> onChanged;
     private final Map<Link, LinkState> links = new LinkedHashMap<>();
     private final Map<Integer, Refusal> refusalsByPeer = new TreeMap<>();
+    private final Map<Integer, Boolean> hasArchiveByPeer = new ConcurrentHashMap<>();
     private @Nullable BackgroundQueue storeQueue;
     private @Nullable Node node;
     private Layout layout;
@@ -268,6 +273,17 @@ public final class Membership implements Node {
         return state == null ? 0 : state.getPeerLayoutVersion();
     }
 
+    /** See {@link NodeRuntime#hasPeerArchive}. */
+    public boolean hasPeerArchive(int peer) {
+        return hasArchiveByPeer.getOrDefault(peer, false);
+    }
+
+    /** See {@link NodeRuntime#getClockSupport}. */
+    public PeerSupport getClockSupport(Link link) {
+        LinkState state = links.get(link);
+        return state == null ? PeerSupport.UNKNOWN : state.clockSupport;
+    }
+
     /** See {@link NodeRuntime#isLayoutDisputed}. */
     public boolean isLayoutDisputed() {
         return !isConfirmed && hasSeenEarlierLayout;
@@ -297,7 +313,7 @@ public final class Membership implements Node {
     private void sendGreeting(Link link) {
         ByteWriter message =
                 greeting.encode(new ByteWriter(48).writeByte(GREETING)).writeBoolean(isConfirmed);
-        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()));
+        link.send(fixedSettings.encode(message).writeBoolean(hasArchive()).writeBoolean(true));
     }
 
     private boolean hasArchive() {
@@ -318,6 +334,8 @@ public final class Membership implements Node {
                 }
             }
             case LAYOUT -> onLayout(link, Layout.decode(skipType(message)));
+            case MessageType.FETCH_CLOCK ->
+                link.send(new ByteWriter(16).writeByte(MessageType.CLOCK).writeLong(runtime.getEpochMillis()));
             case MessageFragments.FRAGMENT -> {
                 ByteReader whole = state.fragments.addFragment(skipType(message));
                 if (whole != null) {
@@ -364,6 +382,9 @@ public final class Membership implements Node {
             refuseLink(link, conflict);
             return;
         }
+        hasArchiveByPeer.put(link.getPeer(), state.peerHasArchive);
+        state.clockSupport =
+                message.hasRemaining() && message.readBoolean() ? PeerSupport.SUPPORTED : PeerSupport.UNSUPPORTED;
         state.protocolVersion = greeting.negotiateProtocol(peer);
         state.peerGreeting = peer;
         hasSeenEarlierLayout |= peer.layoutVersion() < layout.version();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * on a link of its own, so each message on that link answers the last request.
  */
 final class ClockProbe {
-    private static final long INTERVAL_NANOS = 200_000_000;
+    static final long INTERVAL_NANOS = 200_000_000;
 
     private final RaftState state;
     private final int peer;

@@ -8,12 +8,13 @@ import java.util.function.ToLongFunction;
 /**
  * The median of the sequencers' wall clocks, which one wrong clock cannot move. Every Raft message has its sender's
  * time, which is a lower bound of that clock, and the reply to a {@link ClockProbe} also gives an upper bound. The
- * previous median stands in for a silent peer, so it decides between two clocks that disagree. Each clock is held as its
- * offset from the monotonic clock, in milliseconds.
+ * previous median stands in for a silent peer, so it decides between two clocks that disagree. A majority of all
+ * clocks, with those of the {@link ClockWitnesses}, overrules the median if it includes a sequencer's. Each clock is held as
+ * its offset from the monotonic clock, in milliseconds.
  */
 final class GroupClock {
-    private static final long UNKNOWN_OFFSET = Long.MIN_VALUE / 2;
-    private static final long NO_UPPER_OFFSET = Long.MAX_VALUE / 2;
+    static final long UNKNOWN_OFFSET = Long.MIN_VALUE / 2;
+    static final long NO_UPPER_OFFSET = Long.MAX_VALUE / 2;
     private static final long SAMPLE_LIFETIME_MILLIS = 1000;
 
     /** Delayed samples lower the time by at most 1 ms in this many, which still outruns the drift of a clock. */
@@ -24,6 +25,9 @@ final class GroupClock {
 
     /** An offset is the difference of two times that are each rounded to milliseconds. */
     private static final long ROUNDING_ERROR_MILLIS = 2;
+
+    /** A smaller difference between clocks does not stop the log, since a delayed message can look the same. */
+    private static final long MIN_DISPUTE_MILLIS = 1000;
 
     private static final class PeerClock {
         long lowerOffset = UNKNOWN_OFFSET;
@@ -40,13 +44,18 @@ final class GroupClock {
         }
     }
 
+    final ClockWitnesses witnesses;
+
     private final NodeRuntime runtime;
     private final List<Integer> peers;
     private final PeerClock[] peerClocks;
     private final long[] sortedOffsets;
+    private final long[] lowerBounds;
+    private final long[] upperBounds;
     private long groupOffset = UNKNOWN_OFFSET;
     private long lastUpdateMillis;
     private boolean hasSampledAllPeers;
+    private boolean isDisputed;
 
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
@@ -68,6 +77,9 @@ final class GroupClock {
         this.peers = peers;
         peerClocks = peers.stream().map(_ -> new PeerClock()).toArray(PeerClock[]::new);
         sortedOffsets = new long[peers.size() + 1];
+        witnesses = new ClockWitnesses(runtime);
+        lowerBounds = new long[sortedOffsets.length + ClockWitnesses.MAX_COUNT];
+        upperBounds = new long[lowerBounds.length];
     }
 
     void addSample(int peer, long epochMillis) {
@@ -96,6 +108,16 @@ final class GroupClock {
         return groupOffset == UNKNOWN_OFFSET ? runtime.getEpochMillis() : nowMillis + groupOffset;
     }
 
+    /** Returns whether a sequencer's clock is far from the group's time, and a majority of all clocks may be too. */
+    boolean isDisputed() {
+        return isDisputed;
+    }
+
+    /** Returns the most that two right clocks drift apart between the monotonic times fromMillis and toMillis. */
+    static long computeSlewMillis(long fromMillis, long toMillis) {
+        return toMillis / SLEW_INTERVAL_MILLIS - fromMillis / SLEW_INTERVAL_MILLIS;
+    }
+
     private void updateOffset(long nowMillis) {
         long ownOffset = runtime.getEpochMillis() - nowMillis;
         correctDrift(nowMillis, ownOffset);
@@ -104,9 +126,51 @@ final class GroupClock {
                 ownOffset, clock -> hasSampledAllPeers && clock.isSilent(nowMillis) ? groupOffset : clock.lowerOffset);
         // A delayed sample looks like a slow clock, so only the upper bounds make the time step back.
         long upperOffset = findMedian(ownOffset, clock -> clock.getUpperOffset(nowMillis));
-        long slewMillis = nowMillis / SLEW_INTERVAL_MILLIS - lastUpdateMillis / SLEW_INTERVAL_MILLIS;
+        long slewMillis = computeSlewMillis(lastUpdateMillis, nowMillis);
         groupOffset = Math.max(lowerOffset, Math.min(upperOffset, groupOffset - slewMillis));
         lastUpdateMillis = nowMillis;
+        isDisputed = false;
+        if (groupOffset != UNKNOWN_OFFSET && !witnesses.getClocks().isEmpty()) {
+            applyMajority(nowMillis, ownOffset);
+        }
+    }
+
+    /** Moves groupOffset until no majority of all clocks is certainly on one side, but not past every sequencer's clock. */
+    private void applyMajority(long nowMillis, long ownOffset) {
+        int clockCount = sortBounds(nowMillis, ownOffset);
+        // A majority of the sorted bounds ends at prefixIndex, and one starts at suffixIndex.
+        int prefixIndex = clockCount / 2;
+        int suffixIndex = clockCount - 1 - prefixIndex;
+        long earliestOffset = ownOffset;
+        long latestOffset = ownOffset;
+        for (PeerClock clock : peerClocks) {
+            if (clock.lowerOffset != UNKNOWN_OFFSET) {
+                earliestOffset = Math.min(earliestOffset, clock.lowerOffset);
+                latestOffset = Math.max(latestOffset, clock.lowerOffset);
+            }
+        }
+        groupOffset = Math.min(groupOffset, Math.max(upperBounds[prefixIndex], earliestOffset));
+        groupOffset = Math.max(groupOffset, Math.min(lowerBounds[suffixIndex], latestOffset));
+        isDisputed = Math.max(lowerBounds[prefixIndex], earliestOffset) < groupOffset - MIN_DISPUTE_MILLIS
+                || Math.min(upperBounds[suffixIndex], latestOffset) > groupOffset + MIN_DISPUTE_MILLIS;
+    }
+
+    /** Fills lowerBounds and upperBounds with those of all clocks in ascending order, and returns their count. */
+    private int sortBounds(long nowMillis, long ownOffset) {
+        lowerBounds[0] = ownOffset;
+        upperBounds[0] = ownOffset;
+        int clockCount = 1;
+        for (PeerClock clock : peerClocks) {
+            lowerBounds[clockCount] = clock.isSilent(nowMillis) ? UNKNOWN_OFFSET : clock.lowerOffset;
+            upperBounds[clockCount++] = Math.max(clock.getUpperOffset(nowMillis), clock.lowerOffset);
+        }
+        for (WitnessClock clock : witnesses.getClocks()) {
+            lowerBounds[clockCount] = clock.getLowerOffset(nowMillis);
+            upperBounds[clockCount++] = clock.getUpperOffset(nowMillis);
+        }
+        Arrays.sort(lowerBounds, 0, clockCount);
+        Arrays.sort(upperBounds, 0, clockCount);
+        return clockCount;
     }
 
     /**

@@ -75,9 +75,19 @@ public final class Raft {
         return state.getCommitIndex();
     }
 
-    /** Returns the median of the group's wall clocks. It may decrease. */
+    /** Returns the time of the {@link GroupClock}. It may decrease. */
     public long getEpochMillis() {
         return state.clock.getEpochMillis();
+    }
+
+    /** Returns whether too few clocks have answered to decide between sequencers' clocks that disagree. */
+    public boolean isTimeDisputed() {
+        return state.clock.isDisputed();
+    }
+
+    /** Handles a reply to FETCH_CLOCK. */
+    public void onClock(Link link, long epochMillis) {
+        state.clock.witnesses.onReply(link, epochMillis);
     }
 
     public boolean isLeader() {
@@ -221,6 +231,7 @@ public final class Raft {
         state.sendHeldMessages();
         restartRule.sendQueries(nowNanos);
         clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
+        state.clock.witnesses.sendRequestsIfDue(nowNanos);
         if (leader != null) {
             return leader.replicate(nowNanos, expectsAppend);
         }
@@ -239,6 +250,11 @@ public final class Raft {
             problems.add("Cannot commit: no follower is connected, trusted since its restart and has disk space.");
         } else if (leader == null && (follower == null || !follower.hasLiveLeader())) {
             problems.add("No leader: an election needs two trusted sequencers, or all three.");
+        }
+        if (leader != null && isTimeDisputed()) {
+            problems.add(
+                    "Admits nothing: the sequencers' clocks differ by over 1 s, and too few relays and ledger nodes"
+                            + " answer to decide between them.");
         }
         if (log.getDiskSpace() != DiskSpace.SUFFICIENT) {
             problems.add("The disk has less free space than log_minimum_free_bytes.");
@@ -335,7 +351,7 @@ public final class Raft {
                 "hexmoor_raft_election_timeout_seconds", "The adaptive timeout.", () -> state.timeout.getNanos() / 1e9);
         runtime.registerMetric(
                 "hexmoor_raft_clock_offset_seconds",
-                "This node's wall clock minus the median of the sequencers' clocks.",
+                "This node's wall clock minus the time that it would give to a batch.",
                 () -> (runtime.getEpochMillis() - getEpochMillis()) / 1e3);
         runtime.registerMetric("hexmoor_log_appended_bytes_total", "Bytes appended.", writer::getAppendedBytes);
         runtime.registerMetric("hexmoor_log_unwritten_bytes", "Bytes not yet durable.", writer::getUnwrittenBytes);

@@ -39,6 +39,16 @@ public interface NodeRuntime {
         throw new UnsupportedOperationException("this runtime has no peers");
     }
 
+    /** Returns whether the node with index peer had archive_url in its latest greeting. Thread-safe. */
+    default boolean hasPeerArchive(int peer) {
+        return false;
+    }
+
+    /** Returns whether the peer of link answers FETCH_CLOCK. */
+    default PeerSupport getClockSupport(Link link) {
+        return PeerSupport.UNSUPPORTED;
+    }
+
     /** Returns monotonic time, which is positive and never wraps. */
     long getNanoTime();
 

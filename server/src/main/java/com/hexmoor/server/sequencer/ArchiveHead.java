@@ -4,7 +4,9 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which log owns an archive, and how far that log had committed. Methods that take an archive block, and throw ArchiveException. */
@@ -45,6 +47,18 @@ public final class ArchiveHead {
                         leaderState == null ? LongStream.empty() : LongStream.of(leaderState.logId()))
                 .distinct()
                 .boxed()
+                .toList();
+    }
+
+    /** Returns the intact ones of the newest version and the leader's copy, either of which can be the later state. */
+    List<ArchivedState> readNewestStates(Archive archive) {
+        return Stream.of(
+                        leaderState != null ? leaderState : ArchivedState.readIfIntact(archive, ArchivedState.KEY),
+                        versions.isEmpty()
+                                ? null
+                                : ArchivedState.readIfIntact(
+                                        archive, versions.getLast().getKey()))
+                .filter(Objects::nonNull)
                 .toList();
     }
 

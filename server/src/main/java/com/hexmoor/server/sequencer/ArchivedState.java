@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.history.ArchivedHistory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,9 +21,16 @@ import org.jspecify.annotations.Nullable;
  * @param position every ledger and principal of the log through this position is included
  * @param configuration the text of cluster.toml
  * @param creationBounds by ledger index, a position before the ledger's creation; 0 or absent if none is known
+ * @param loggedLayoutVersion the version of the last layout that the log has committed, or 0; layout may be from a file
  */
 public record ArchivedState(
-        long logId, long position, Layout layout, String configuration, TokenTable tokens, List<Long> creationBounds) {
+        long logId,
+        long position,
+        Layout layout,
+        String configuration,
+        TokenTable tokens,
+        List<Long> creationBounds,
+        long loggedLayoutVersion) {
     /** A second copy of the last state that a leader wrote. An archive of format version 2 has no {@link StateVersion}. */
     public static final String KEY = "cluster/state";
 
@@ -30,6 +38,11 @@ public record ArchivedState(
     static final String INITIAL_KEY = "cluster/restored-backup";
 
     private static final int MAX_LISTING_COUNT = 20;
+
+    /** Changes of the tokens and of the layout take no position. */
+    private static final Comparator<ArchivedState> LOG_ORDER = Comparator.comparingLong(ArchivedState::position)
+            .thenComparingLong(state -> state.tokens.getVersion())
+            .thenComparingLong(state -> state.layout.version());
 
     /** Returns whether archive has a state, intact or not. Blocks, and throws ArchiveException. */
     public static boolean isPresent(Archive archive) {
@@ -100,7 +113,7 @@ public record ArchivedState(
 
     private static @Nullable ArchivedState selectLater(
             @Nullable ArchivedState preferred, @Nullable ArchivedState other) {
-        return preferred == null || (other != null && other.position > preferred.position) ? other : preferred;
+        return preferred == null || (other != null && LOG_ORDER.compare(other, preferred) > 0) ? other : preferred;
     }
 
     private static ArchivedState decode(ByteReader in) {
@@ -112,7 +125,8 @@ public record ArchivedState(
                 TokenTable.decode(in),
                 Stream.generate(in::readVarint)
                         .limit(in.hasRemaining() ? in.readCount() : 0)
-                        .toList());
+                        .toList(),
+                in.hasRemaining() ? in.readVarint() : 0);
     }
 
     void write(Archive archive, String key) {
@@ -124,6 +138,6 @@ public record ArchivedState(
                 .writeString(configuration);
         tokens.encode(out).writeVarint(creationBounds.size());
         creationBounds.forEach(out::writeVarint);
-        return out;
+        return out.writeVarint(loggedLayoutVersion);
     }
 }

@@ -10,7 +10,7 @@ final class GatewayProtocol {
     /**
      * Sequencer to gateway, on each change and as the leader's heartbeat: varint term, boolean leader, varint
      * admission epoch, varint committed position. The epoch is 0 while the leader drops chunks; a new non-zero value
-     * asks the gateway to resend.
+     * asks the gateway to resend. From protocol version 3 on, a sized bit set of the ledgers to refuse may follow.
      */
     static final int LEADER_STATE = 21;
 

@@ -12,6 +12,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class GatewayService {
 
         long nextHeartbeatNanos;
 
+        /** Whether the leader has dropped a chunk for its ledgers, which holds up the session's later chunks too. */
+        boolean isBlocked;
+
         Gateway(Link link, long session) {
             this.link = link;
             this.session = session;
@@ -52,6 +56,8 @@ final class GatewayService {
     private @Nullable Proposer proposer;
     private boolean isAdmitting;
     private long admissionEpoch;
+    private BitSet refusedLedgers = new BitSet();
+    private boolean dropsRefusedLedgers;
 
     GatewayService(Raft raft, SequencerState committedState, ChunkCache chunkCache) {
         this.chunkCache = chunkCache;
@@ -74,9 +80,18 @@ final class GatewayService {
     void setAdmitting(boolean admits) {
         if (admits != isAdmitting) {
             isAdmitting = admits;
-            admissionEpoch++;
-            gateways.values().forEach(gateway -> gateway.nextHeartbeatNanos = 0);
+            startAdmissionEpoch();
         }
+    }
+
+    /** Tells the gateways to refuse operations of ledgers. If dropsChunks, it also drops the chunks that name one. */
+    void setRefusedLedgers(BitSet ledgers, boolean dropsChunks) {
+        boolean mayUnblock = dropsRefusedLedgers && !(dropsChunks && ledgers.equals(refusedLedgers));
+        if (mayUnblock && gateways.values().stream().anyMatch(gateway -> gateway.isBlocked)) {
+            startAdmissionEpoch();
+        }
+        refusedLedgers = ledgers;
+        dropsRefusedLedgers = dropsChunks;
     }
 
     void onMessage(Link link, int type, ByteReader message) {
@@ -148,6 +163,14 @@ final class GatewayService {
         }
     }
 
+    private void startAdmissionEpoch() {
+        admissionEpoch++;
+        for (Gateway gateway : gateways.values()) {
+            gateway.isBlocked = false;
+            gateway.nextHeartbeatNanos = 0;
+        }
+    }
+
     private void onChunk(Gateway gateway, Proposer currentProposer, SubmittedChunk submitted) {
         if (!submitted.recipients().isEmpty()) {
             chunkCache.addCopy(new ChunkCopy(submitted.recipients(), submitted.chunk()));
@@ -157,6 +180,8 @@ final class GatewayService {
                 .findPlacement(gateway.session, submitted.chunk().sequenceNumber());
         if (placement != null) {
             placement.encode(gateway.placements);
+        } else if (dropsRefusedLedgers && submitted.ledgers().intersects(refusedLedgers)) {
+            gateway.isBlocked = true;
         } else if (isAdmitting) {
             long[] revokedIds = currentProposer.offerChunk(submitted);
             if (revokedIds.length > 0) {
@@ -196,8 +221,8 @@ final class GatewayService {
 
     private void sendLeaderState(Gateway gateway) {
         out.clear().writeByte(GatewayProtocol.LEADER_STATE).writeVarint(raft.getTerm());
-        out.writeBoolean(proposer != null).writeVarint(isAdmitting ? admissionEpoch : 0);
-        gateway.link.send(out.writeVarint(committedState.getPosition()));
+        out.writeBoolean(proposer != null).writeVarint(isAdmitting && !gateway.isBlocked ? admissionEpoch : 0);
+        gateway.link.send(out.writeVarint(committedState.getPosition()).writeSizedBytes(refusedLedgers.toByteArray()));
     }
 
     private void sendTokenReplies(Gateway gateway) {

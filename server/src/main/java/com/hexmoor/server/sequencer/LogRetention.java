@@ -10,6 +10,7 @@ import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,6 +25,9 @@ final class LogRetention {
     /** Replicas report about once a second; before that, every gap looks needed. */
     private static final long FIRST_REPORTS_NANOS = 3_000_000_000L;
 
+    /** A healthy ledger can pin this many older segments between two reports. */
+    private static final int MIN_PINNED_SEGMENT_ALLOWANCE = 2;
+
     private final NodeRuntime runtime;
     private final Raft raft;
     private final SegmentLog log;
@@ -34,7 +38,9 @@ final class LogRetention {
     private long layoutVersion = -1;
     private long nextCheckNanos;
     private boolean hasRecovered;
-    private boolean isIndexFull;
+    private long pinnedIndexBytes;
+    private BitSet refusedLedgers = new BitSet();
+    private boolean areFixedSettingsConfirmed;
     private long highestReportedPosition;
     private boolean hasInformativeReport;
     private List<Raft.IndexRange> neededGaps = List.of();
@@ -64,6 +70,8 @@ final class LogRetention {
             ledgers.get(message.readVarintAsInt()).setBackfilling(link.getPeer());
         }
         hasInformativeReport |= isInformative;
+        // From protocol version 3 on, only nodes with equal values have a link.
+        areFixedSettingsConfirmed |= isInformative && runtime.getProtocolVersion(link) >= 3;
         highestReportedPosition = ledgers.stream()
                 .mapToLong(LedgerProgress::getFastestPosition)
                 .max()
@@ -73,6 +81,11 @@ final class LogRetention {
     /** Returns whether some ledger node has reported how far all of its replicas have executed. */
     boolean hasInformativeReport() {
         return hasInformativeReport;
+    }
+
+    /** Returns whether a ledger node has opened its data with this node's values of the settings that cannot change. */
+    boolean areFixedSettingsConfirmed() {
+        return areFixedSettingsConfirmed;
     }
 
     /** Returns the highest of the replicas' latest reports. */
@@ -109,9 +122,14 @@ final class LogRetention {
         return hasRecovered;
     }
 
-    /** Returns whether the segments that ledgers still need take so much heap that no chunk should be admitted. */
-    boolean isIndexFull() {
-        return isIndexFull;
+    /** Returns the ledgers whose operations gateways must refuse, because their segments fill the index or the disk. */
+    BitSet getRefusedLedgers() {
+        return refusedLedgers;
+    }
+
+    /** Returns whether the index has no room even for the chunks of refused ledgers that gateways have already admitted. */
+    boolean isIndexReserveExhausted() {
+        return pinnedIndexBytes - maxIndexBytes > maxIndexBytes / 4;
     }
 
     void addProblems(List<String> problems, long nowNanos) {
@@ -127,9 +145,15 @@ final class LogRetention {
                     + ", which lags by more than log_lagging_bytes or log_index_bytes allows"
                     + " and must copy from a sibling.");
         }
-        if (isIndexFull) {
-            problems.add("The index of the log exceeds log_index_bytes=" + maxIndexBytes
-                    + ", so it admits nothing as the leader until the slowest ledger has caught up.");
+        if (!refusedLedgers.isEmpty()) {
+            String cause = pinnedIndexBytes > maxIndexBytes
+                    ? "The index of the log exceeds log_index_bytes=" + maxIndexBytes
+                    : "The free disk space is near log_minimum_free_bytes";
+            List<String> codes = refusedLedgers.stream()
+                    .mapToObj(runtime.getCluster().ledgers()::get)
+                    .toList();
+            problems.add(cause + ", so as the leader it refuses " + String.join(", ", codes)
+                    + " until two zones have caught up.");
         }
         if (!neededGaps.isEmpty() && nowNanos - startNanos > FIRST_REPORTS_NANOS) {
             problems.add(
@@ -155,13 +179,16 @@ final class LogRetention {
         long laggingBytes = 0;
         long laggingIndexBytes = 0;
         long neededIndexBytes = 0;
+        var pinnedSegments = new ArrayList<BitSet>();
         for (int slot = segments.size() - 2; slot >= 0; slot--) {
             Segment segment = segments.get(slot);
             if (segment.getFirstIndex() >= limitIndex) {
                 continue;
             }
             LogSummary end = LogSummary.readAtStart(segments.get(slot + 1));
-            if (isNeededByMajority(segment.getStartPosition(), end)) {
+            BitSet pinningLedgers = findPinningLedgers(segment.getStartPosition(), end);
+            if (!pinningLedgers.isEmpty()) {
+                pinnedSegments.add(pinningLedgers);
                 if (neededIndexBytes + segment.getIndexBytes() > maxIndexBytes / 2) {
                     segment.compactIndex();
                 }
@@ -184,7 +211,21 @@ final class LogRetention {
                 log.dropSegment(segment);
             }
         }
-        isIndexFull = neededIndexBytes > maxIndexBytes;
+        pinnedIndexBytes = neededIndexBytes;
+        refusedLedgers = neededIndexBytes > maxIndexBytes || log.isNearReserve()
+                ? selectRefusedLedgers(pinnedSegments)
+                : new BitSet();
+    }
+
+    /** pinnedSegments has the ledgers that pin each segment. Those that stay admitted share a quarter of their count. */
+    private BitSet selectRefusedLedgers(List<BitSet> pinnedSegments) {
+        int allowance = Math.max(MIN_PINNED_SEGMENT_ALLOWANCE, pinnedSegments.size() / (4 * ledgers.size()));
+        return IntStream.range(0, ledgers.size())
+                .filter(ledger -> pinnedSegments.stream()
+                                .filter(pinning -> pinning.get(ledger))
+                                .count()
+                        > allowance)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     private List<Raft.IndexRange> findNeededGaps(List<Segment> segments) {
@@ -192,7 +233,9 @@ final class LogRetention {
         long nextIndex = 1;
         long position = 0;
         for (Segment segment : segments) {
-            if (segment.getFirstIndex() > nextIndex && isNeededByMajority(position, LogSummary.readAtStart(segment))) {
+            if (segment.getFirstIndex() > nextIndex
+                    && !findPinningLedgers(position, LogSummary.readAtStart(segment))
+                            .isEmpty()) {
                 gaps.add(new Raft.IndexRange(nextIndex, segment.getFirstIndex()));
             }
             nextIndex = segment.getLastIndex() + 1;
@@ -202,10 +245,11 @@ final class LogRetention {
     }
 
     /** A ledger that this node's configuration does not list yet has no reports, so it keeps its segments. */
-    private boolean isNeededByMajority(long startPosition, LogSummary end) {
+    private BitSet findPinningLedgers(long startPosition, LogSummary end) {
         return findLedgers(startPosition, end)
-                .anyMatch(ledger -> ledger >= ledgers.size()
-                        || ledgers.get(ledger).getMajorityPosition() < end.getLastPosition(ledger));
+                .filter(ledger -> ledger >= ledgers.size()
+                        || ledgers.get(ledger).getMajorityPosition() < end.getLastPosition(ledger))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     /** Returns the ledgers that have records after startPosition in the prefix that end describes. */

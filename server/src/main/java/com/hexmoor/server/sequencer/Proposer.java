@@ -12,6 +12,7 @@ import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
@@ -57,6 +58,7 @@ final class Proposer {
     private long pendingBytes;
     private long lastBatchNanos;
     private long timeEntryPosition = -1;
+    private boolean isLedgerCreationDeferred;
 
     /** Appends the entries that open the term. */
     Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
@@ -76,11 +78,10 @@ final class Proposer {
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
         }
-        ByteWriter opening = LogEntry.createBuffer(Long.BYTES);
-        if (state.getLogId() == 0 && runtime.getArchive() != null) {
-            opening.writeLong(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
-        }
-        appendEntry(SequencerState.NO_OP_ENTRY, state.getPosition(), opening);
+        boolean needsLogId = state.getLogId() == 0 && runtime.getArchive() != null;
+        appendNoOp(
+                needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
+                state.getFixedSettings());
         String adminHash = runtime.getCluster().adminTokenHash();
         if (state.getTokens().findByHash(adminHash) == null) {
             ByteWriter buffer = LogEntry.createBuffer(256);
@@ -110,6 +111,11 @@ final class Proposer {
     /** See {@link SessionTable#getEvictionLimitPosition}. */
     long getEvictionLimitPosition() {
         return state.getSessions().getEvictionLimitPosition();
+    }
+
+    /** Returns whether a batch could be appended now, after the creation of every ledger. */
+    boolean canAppendBatch() {
+        return !isLedgerCreationDeferred && !raft.isTimeDisputed();
     }
 
     long getPendingBytes() {
@@ -163,6 +169,13 @@ final class Proposer {
         return refusal;
     }
 
+    /** Records this node's {@link FixedSettings}, unless the log has some. */
+    void recordFixedSettings() {
+        if (state.getFixedSettings() == null) {
+            appendNoOp(state.getLogId(), FixedSettings.of(runtime.getCluster().settings()));
+        }
+    }
+
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     void finishMove(Layout.Move move) {
         if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
@@ -177,6 +190,16 @@ final class Proposer {
      * grows with the uncommitted entries, so slower disks or links get fewer and larger batches.
      */
     long appendBatches(long nowNanos) {
+        if (raft.isTimeDisputed()) {
+            // Admission has stopped too, and the gateways resend these chunks when it resumes.
+            pendingChunks.clear();
+            lastPendingNumbers.clear();
+            pendingBytes = 0;
+            return Long.MAX_VALUE;
+        }
+        if (isLedgerCreationDeferred) {
+            createMissingLedgers();
+        }
         while (!pendingChunks.isEmpty()) {
             long uncommittedCount = log.getLastIndex() - raft.getCommitIndex();
             long dueNanos = lastBatchNanos + batchIntervalNanos * Math.clamp(uncommittedCount / 2, 1, 10);
@@ -219,6 +242,9 @@ final class Proposer {
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
         }
+        if (raft.isTimeDisputed()) {
+            return new Reply.Failure(ErrorCode.OVERLOADED, "the sequencers' clocks disagree");
+        }
         if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
             String message =
                     "the time is in the future; the sequencers' clock shows " + Instant.ofEpochMilli(clockMillis);
@@ -248,6 +274,13 @@ final class Proposer {
                 state.getPosition(),
                 LogEntry.createBuffer(payload.length).writeBytes(payload, 0, payload.length));
         createMissingLedgers();
+    }
+
+    private void appendNoOp(long logId, @Nullable FixedSettings settings) {
+        appendEntry(
+                SequencerState.NO_OP_ENTRY,
+                state.getPosition(),
+                state.encodeNoOp(LogEntry.createBuffer(256), logId, settings));
     }
 
     private void appendPendingBatch() {
@@ -284,6 +317,11 @@ final class Proposer {
         if (segment == null || segment.isSealed()) {
             ByteWriter snapshot = state.encodeSnapshot(LogEntry.createBuffer(1024));
             state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
+            if (type != SequencerState.NO_OP_ENTRY) {
+                ByteWriter noOp =
+                        state.encodeNoOp(LogEntry.createBuffer(256), state.getLogId(), state.getFixedSettings());
+                state.applyEntry(raft.append(SequencerState.NO_OP_ENTRY, state.getPosition(), noOp), (_, _) -> {});
+            }
         }
         state.applyEntry(raft.append(type, position, buffer), (_, _) -> {});
     }
@@ -299,6 +337,10 @@ final class Proposer {
     }
 
     private void createMissingLedgers() {
+        isLedgerCreationDeferred = raft.isTimeDisputed();
+        if (isLedgerCreationDeferred) {
+            return;
+        }
         List<String> codes = getLayout().ledgers();
         var records = new ByteWriter();
         var ledgers = new BitSet();

@@ -31,7 +31,7 @@ public final class RestoredState {
         long position = cluster.settings().getLong("restored_position", 0);
         TokenTable tokens =
                 readState(target, position, cluster.ledgers().size()).getTokens();
-        var state = new ArchivedState(0, position, cluster.layout(), ClusterToml.format(cluster), tokens, List.of());
+        var state = new ArchivedState(0, position, cluster.layout(), ClusterToml.format(cluster), tokens, List.of(), 0);
         ChecksummedObjects.writeAndVerify(target, ArchivedState.INITIAL_KEY, state.encode());
     }
 

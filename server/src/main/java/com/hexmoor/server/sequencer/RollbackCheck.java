@@ -2,7 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Archive;
@@ -13,14 +13,17 @@ import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.wire.MessageType;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the log may lack operations that the archive has. Once all sequencers have restarted, only the archive
  * tells current disks from old or empty ones. So after each start a sequencer needs the archive's answer, or that of a
- * peer which has been running since the log passed this check.
+ * peer which has been running since the log passed this check. One without archive_url takes the archive's answer from
+ * a peer that has the setting.
  */
 final class RollbackCheck {
     private static final long QUERY_INTERVAL_NANOS = 200_000_000;
@@ -28,7 +31,16 @@ final class RollbackCheck {
     /** A sequencer in trusted_sequencers waits this long after its start for the archive. */
     private static final long OVERRIDE_TIMEOUT_NANOS = 5_000_000_000L;
 
+    /** A change of the tokens or the layout has no position, so only these versions show its loss. */
+    record CommandVersions(long tokenVersion, long layoutVersion) {
+        CommandVersions mergeMaximum(CommandVersions other) {
+            return new CommandVersions(
+                    Math.max(tokenVersion, other.tokenVersion), Math.max(layoutVersion, other.layoutVersion));
+        }
+    }
+
     private final NodeRuntime runtime;
+    private final List<Integer> peers;
     private final SegmentLog log;
     private final PeerLinks links;
     private final long restoredPosition;
@@ -44,7 +56,7 @@ final class RollbackCheck {
     // The highest that any read has found, so that a later read cannot hide a conflict.
     private volatile long archivedPosition;
     private volatile long archivedLeaderPosition;
-    private final Map<Long, Long> archivedTokenVersionsByLogId = new ConcurrentHashMap<>();
+    private final Map<Long, CommandVersions> archivedVersionsByLogId = new ConcurrentHashMap<>();
 
     // An archivedLeaderPosition above both of these is from no earlier leader of this log, nor from this one.
     private volatile long positionAtElection;
@@ -60,7 +72,10 @@ final class RollbackCheck {
         this.log = log;
         links = new PeerLinks(runtime);
         restoredPosition = runtime.getCluster().settings().getLong("restored_position", 0);
-        hasPassed = runtime.getArchive() == null;
+        peers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
+                .map(NodeConfig::index)
+                .filter(index -> index != runtime.getSelf().index())
+                .toList();
         // A log with just the ledgers' creations is not the disk that the operator has vouched for.
         boolean isOverridden = log.getLastPosition()
                         > Math.max(
@@ -97,17 +112,32 @@ final class RollbackCheck {
 
     /** Any thread may call it. */
     boolean isAwaitingArchive() {
-        return !hasPassed && !hasArchiveAnswered && runtime.getNanoTime() < overrideNanos;
+        return !hasPassed
+                && !hasArchiveAnswered
+                && runtime.getNanoTime() < overrideNanos
+                && (runtime.getArchive() != null || peers.stream().anyMatch(runtime::hasPeerArchive));
     }
 
     boolean isArchiveAhead() {
         return isArchivedPositionAhead()
-                || (logEndState != null && hasNewerArchivedTokens(logEndState.getLogId(), logEndState.getTokens()));
+                || (logEndState != null
+                        && hasNewerArchivedCommands(
+                                logEndState.getLogId(),
+                                new CommandVersions(
+                                        logEndState.getTokens().getVersion(), logEndState.getLayoutVersion())));
     }
 
-    /** A token command has no position, so only the table's version shows its loss. Any thread may call it. */
-    boolean hasNewerArchivedTokens(long logId, TokenTable tokens) {
-        return archivedTokenVersionsByLogId.getOrDefault(logId, 0L) > tokens.getVersion();
+    /** Any thread may call it. */
+    boolean hasNewerArchivedCommands(long logId, CommandVersions logged) {
+        CommandVersions archived = archivedVersionsByLogId.getOrDefault(logId, logged);
+        return archived.tokenVersion > logged.tokenVersion || archived.layoutVersion > logged.layoutVersion;
+    }
+
+    private boolean hasNewerArchivedTokens() {
+        return logEndState != null
+                && hasNewerArchivedCommands(
+                        logEndState.getLogId(),
+                        new CommandVersions(logEndState.getTokens().getVersion(), Long.MAX_VALUE));
     }
 
     private boolean isArchivedPositionAhead() {
@@ -142,10 +172,13 @@ final class RollbackCheck {
         long position = head.listOwners().isEmpty() ? ArchivedHistory.findLastTailPosition(store) : head.getPosition();
         archivedPosition = Math.max(archivedPosition, position);
         archivedLeaderPosition = Math.max(archivedLeaderPosition, head.getLeaderPosition());
-        ArchivedState leaderState = head.leaderState;
-        if (leaderState != null) {
-            archivedTokenVersionsByLogId.merge(
-                    leaderState.logId(), leaderState.tokens().getVersion(), Math::max);
+        List<ArchivedState> states =
+                hasArchiveAnswered ? Stream.ofNullable(head.leaderState).toList() : head.readNewestStates(store);
+        for (ArchivedState state : states) {
+            archivedVersionsByLogId.merge(
+                    state.logId(),
+                    new CommandVersions(state.tokens().getVersion(), state.loggedLayoutVersion()),
+                    CommandVersions::mergeMaximum);
         }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
             hasArchiveAnswered = true;
@@ -158,16 +191,20 @@ final class RollbackCheck {
         if ((!hasPassed || storeState == StoreState.MISSING) && nowNanos >= nextQueryNanos) {
             nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
             var request = new ByteWriter().writeByte(MessageType.FETCH_LOG_END).writeVarint(nowNanos);
-            runtime.getCluster().findNodes(Role.SEQUENCER).stream()
-                    .filter(node -> node.index() != runtime.getSelf().index())
-                    .forEach(node -> links.getLink(node.index()).send(request));
+            peers.forEach(peer -> links.getLink(peer).send(request));
         }
     }
 
     /** Appends this sequencer's result to a LOG_END message. */
     ByteWriter encodeResult(ByteWriter message) {
-        return message.writeBoolean(hasPassed && runtime.getArchive() != null)
-                .writeBoolean(storeState == StoreState.MISSING);
+        message.writeBoolean(hasPassed && runtime.getArchive() != null).writeBoolean(storeState == StoreState.MISSING);
+        // readHead sets hasArchiveAnswered last, so it is read first.
+        message.writeBoolean(hasPassed).writeBoolean(hasArchiveAnswered).writeVarint(archivedPosition);
+        var versionsByLogId = new TreeMap<>(archivedVersionsByLogId);
+        message.writeVarint(versionsByLogId.size());
+        versionsByLogId.forEach((logId, versions) ->
+                message.writeLong(logId).writeVarint(versions.tokenVersion).writeVarint(versions.layoutVersion));
+        return message;
     }
 
     void onLogEnd(ByteReader message) {
@@ -183,6 +220,24 @@ final class RollbackCheck {
                 isStoreMissingOnPeer = true;
             }
         }
+        if (message.hasRemaining() && runtime.getArchive() == null) {
+            adoptPeerAnswer(message);
+        }
+    }
+
+    private void adoptPeerAnswer(ByteReader message) {
+        if (message.readBoolean()) {
+            hasPassed = true;
+        } else if (!hasPassed && message.readBoolean()) {
+            archivedPosition = Math.max(archivedPosition, message.readVarint());
+            for (int remaining = message.readCount(); remaining > 0; remaining--) {
+                archivedVersionsByLogId.merge(
+                        message.readLong(),
+                        new CommandVersions(message.readVarint(), message.readVarint()),
+                        CommandVersions::mergeMaximum);
+            }
+            hasArchiveAnswered = true;
+        }
     }
 
     void addProblems(List<String> problems) {
@@ -190,7 +245,8 @@ final class RollbackCheck {
             String conflict = isArchivedPositionAhead()
                     ? "The archive reaches position " + archivedPosition + ", but the log ended at "
                             + positionAtElection
-                    : "The archive has token changes that the log lacks";
+                    : "The archive has " + (hasNewerArchivedTokens() ? "token" : "layout")
+                            + " changes that the log lacks";
             problems.add(
                     conflict
                             + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");

@@ -71,6 +71,7 @@ public final class SequencerClient {
     private long admissionEpoch;
     private long lastLeaderMessageNanos;
     private long committedPosition;
+    private BitSet refusedLedgers = new BitSet();
 
     private final CommandQueue commands = new CommandQueue();
 
@@ -106,6 +107,11 @@ public final class SequencerClient {
     /** Returns whether a leader is known and takes chunks, which it does not while its disk is nearly full. */
     public boolean isAcceptingChunks() {
         return admissionEpoch != 0 && isLeaderKnown();
+    }
+
+    /** Returns whether the leader has no room for further operations of ledger. */
+    public boolean isLedgerRefused(int ledger) {
+        return refusedLedgers.get(ledger);
     }
 
     /** Returns the highest committed position that a leader has reported. It is not a linearizable read position. */
@@ -271,6 +277,7 @@ public final class SequencerClient {
         leaderTerm = term;
         admissionEpoch = epoch;
         committedPosition = Math.max(committedPosition, message.readVarint());
+        refusedLedgers = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
     }
 
     private void onPlacements(ByteReader message) {

@@ -7,6 +7,7 @@ import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.chunks.MessageAssembler;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.LogEntry;
@@ -16,8 +17,10 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +50,11 @@ public final class SequencerNode implements Node {
     /** The send time of each unanswered FETCH_LOG_END. */
     private final Map<Link, Long> logEndRequests = new LinkedHashMap<>();
 
+    private @Nullable FixedSettings checkedSettings;
+
+    /** While it is set, this node handles no message and uploads nothing. */
+    private @Nullable String settingConflict;
+
     private @Nullable Proposer proposer;
     private long appliedIndex;
     private long nextTransferNanos;
@@ -74,6 +82,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
+        if (settingConflict != null) {
+            return;
+        }
         if (assembler.isWaiting(link)) {
             raft.onMessageQueued(link);
         }
@@ -92,11 +103,16 @@ public final class SequencerNode implements Node {
                 case MessageType.SUBSCRIBE_BATCHES -> batchFeed.subscribe(link, message);
                 case MessageType.FETCH_SLICE ->
                     slices.onFetchSlice(
-                            link, message.readVarintAsInt(), LogCursor.decode(message), message.readVarintAsInt());
+                            link,
+                            message.readVarintAsInt(),
+                            LogCursor.decode(message),
+                            message.readVarintAsInt(),
+                            HistoryTip.decode(message));
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
                 case MessageType.LOG_END -> rollbackCheck.onLogEnd(message);
                 case MessageType.FETCH_CHUNKS -> compactSender.onFetchChunks(link, message);
+                case MessageType.CLOCK -> raft.onClock(link, message.readLong());
                 case MessageType.PING -> roundTrips.onPing(link, message);
                 case MessageType.PONG -> roundTrips.onPong(link, message);
                 default -> throw new MalformedDataException("a sequencer does not accept message type=" + type);
@@ -116,6 +132,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public long doWork(long nowNanos) {
+        if (settingConflict != null) {
+            return Long.MAX_VALUE;
+        }
         archiver.startFirstRead();
         // The first leader of a restored cluster needs its tokens.
         if (log.getLastIndex() > 0 || archiver.loadInitialState() != null) {
@@ -127,10 +146,16 @@ public final class SequencerNode implements Node {
         }
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
-            retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
+            // A new layout version would hide the loss of an archived one.
+            if (!mayLogBeLost()) {
+                retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
+            }
             archiver.uploadState(committedState, appliedIndex, nowNanos);
             if (isLogVerified()) {
                 rollbackCheck.markPassed();
+                if (retention.areFixedSettingsConfirmed()) {
+                    proposer.recordFixedSettings();
+                }
             }
         } else if (proposer == null && raft.isTrusted()) {
             archiver.uploadIfStale(committedState, appliedIndex, nowNanos);
@@ -163,6 +188,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public NodeStatus getStatus() {
+        if (settingConflict != null) {
+            return new NodeStatus(false, false, committedState.getPosition(), List.of(), List.of(settingConflict));
+        }
         var problems = new ArrayList<String>();
         raft.addProblems(problems);
         retention.addProblems(problems, runtime.getNanoTime());
@@ -193,7 +221,7 @@ public final class SequencerNode implements Node {
     @Override
     public void shutDown(Runnable onStopped) {
         isStopping = true;
-        if (!raft.hasHealthyQuorum()) {
+        if (settingConflict != null || !raft.hasHealthyQuorum()) {
             onStopped.run();
             return;
         }
@@ -231,6 +259,7 @@ public final class SequencerNode implements Node {
         // Recovery applies entries before any gateway is served.
         committedState.applyEntry(entry, proposer == null ? (_, _) -> {} : gateways::onPlacement);
         appliedIndex = entry.getIndex();
+        checkFixedSettings();
         Layout layout = committedState.getLayout();
         if (layout != null) {
             runtime.adoptLayout(layout);
@@ -240,6 +269,20 @@ public final class SequencerNode implements Node {
             throw new IllegalStateException(
                     "the log has " + committedState.getSummary().getLedgerCount() + " ledgers, but cluster.toml lists "
                             + ledgerCount + "; a ledger cannot be removed");
+        }
+    }
+
+    private void checkFixedSettings() {
+        FixedSettings logged = committedState.getFixedSettings();
+        if (logged == null || logged.equals(checkedSettings)) {
+            return;
+        }
+        checkedSettings = logged;
+        String difference = FixedSettings.of(runtime.getCluster().settings()).findDifference(logged);
+        if (difference != null) {
+            settingConflict = "Inactive: it has " + difference
+                    + ", which the log has recorded. That setting cannot change; correct it and restart this sequencer.";
+            runtime.log(Level.ERROR, "setting_conflict", "cause", difference);
         }
     }
 
@@ -275,8 +318,14 @@ public final class SequencerNode implements Node {
             raft.transferLeadership();
         }
         // Each gateway bounds its own chunks in flight, but their sum could exceed the heap.
-        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes && !retention.isIndexFull();
-        gateways.setAdmitting(hasSpace && hasMemory && raft.hasHealthyQuorum() && !isStopping && isLogVerified());
+        boolean hasMemory = currentProposer.getPendingBytes() < maxUnwrittenBytes;
+        gateways.setRefusedLedgers(retention.getRefusedLedgers(), retention.isIndexReserveExhausted());
+        gateways.setAdmitting(hasSpace
+                && hasMemory
+                && raft.hasHealthyQuorum()
+                && !isStopping
+                && isLogVerified()
+                && currentProposer.canAppendBatch());
         return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
     }
 }

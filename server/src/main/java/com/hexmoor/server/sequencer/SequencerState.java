@@ -5,17 +5,21 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.sequencer.SessionTable.Placement;
 import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
 final class SequencerState {
+    /** Opens a term, or follows a snapshot. Its payload is a prefix of what {@link #encodeNoOp} writes. */
     static final int NO_OP_ENTRY = 3;
+
     static final int BATCH_ENTRY = 4;
     static final int TOKEN_ENTRY = 5;
     static final int LAYOUT_ENTRY = 6;
@@ -40,6 +44,11 @@ final class SequencerState {
     private long logId;
     private long lastIndex;
 
+    /** By ledger, the time of the last batch that names it; 0 or absent if that is unknown. */
+    private long[] lastBatchTimes = {};
+
+    private @Nullable FixedSettings fixedSettings;
+
     /** Returns the state before the first entry of a log that continues after position. */
     static SequencerState createRestored(long position, long timeMillis, int ledgerCount, TokenTable tokens) {
         var state = new SequencerState();
@@ -57,9 +66,20 @@ final class SequencerState {
         return layout;
     }
 
+    /** Returns the version of {@link #getLayout()}, or 0. */
+    long getLayoutVersion() {
+        return layout == null ? 0 : layout.version();
+    }
+
     /** Returns {@link ArchivedState#logId()}, or 0 until a leader with an archive has opened a term. */
     long getLogId() {
         return logId;
+    }
+
+    /** Returns null until a leader has recorded the values that a replica with data uses. */
+    @Nullable
+    FixedSettings getFixedSettings() {
+        return fixedSettings;
     }
 
     LogSummary getSummary() {
@@ -94,10 +114,7 @@ final class SequencerState {
                 }
             }
             case LogEntry.SEGMENT_END -> {}
-            case NO_OP_ENTRY -> {
-                ByteReader payload = entry.readPayload();
-                logId = payload.hasRemaining() ? payload.readLong() : logId;
-            }
+            case NO_OP_ENTRY -> applyNoOp(entry.readPayload());
             case BATCH_ENTRY -> applyBatch(BatchEntry.decode(entry), listener);
             case TOKEN_ENTRY ->
                 tokens = TokenCommand.decode(entry.readPayload()).applyTo(tokens);
@@ -119,14 +136,45 @@ final class SequencerState {
         return layout == null ? out : layout.encode(out);
     }
 
+    /**
+     * Writes the payload of a no-op: long log id, the count and varint time of each ledger's last batch, and any fixed
+     * settings. The last two are not in the snapshot, because the previous release ignores added fields only here.
+     */
+    ByteWriter encodeNoOp(ByteWriter out, long newLogId, @Nullable FixedSettings settings) {
+        out.writeLong(newLogId).writeVarint(lastBatchTimes.length);
+        Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
+        return settings == null ? out : settings.encode(out);
+    }
+
+    /** Returns the time of the last batch of ledger before entry, or 0 if entry does not record it. */
+    static long readLastBatchTime(LogEntry entry, int ledger) {
+        var state = new SequencerState();
+        if (entry.getType() == NO_OP_ENTRY) {
+            state.applyNoOp(entry.readPayload());
+        }
+        return ledger < state.lastBatchTimes.length ? state.lastBatchTimes[ledger] : 0;
+    }
+
     SequencerState createCopy() {
         var copy = new SequencerState();
         copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
+        copy.lastBatchTimes = lastBatchTimes.clone();
+        copy.fixedSettings = fixedSettings;
         copy.lastIndex = lastIndex;
         return copy;
     }
 
+    private void applyNoOp(ByteReader in) {
+        logId = in.hasRemaining() ? in.readLong() : logId;
+        if (in.hasRemaining()) {
+            lastBatchTimes = new long[in.readCount()];
+            Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
+        }
+        fixedSettings = in.hasRemaining() ? FixedSettings.decode(in) : fixedSettings;
+    }
+
     private void restoreSnapshot(ByteReader in) {
+        lastBatchTimes = new long[0];
         summary = LogSummary.decode(in);
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);
@@ -156,5 +204,12 @@ final class SequencerState {
         }
         summary.addBatch(batch.end(), entry.ledgers());
         timeMillis = batch.timeMillis();
+        BitSet ledgers = entry.ledgers();
+        if (ledgers.length() > lastBatchTimes.length) {
+            lastBatchTimes = Arrays.copyOf(lastBatchTimes, ledgers.length());
+        }
+        for (int ledger = ledgers.nextSetBit(0); ledger >= 0; ledger = ledgers.nextSetBit(ledger + 1)) {
+            lastBatchTimes[ledger] = timeMillis;
+        }
     }
 }

@@ -9,11 +9,13 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** Answers FETCH_SLICE, one request at a time, reading and slicing the log off the node thread. */
 final class SliceService {
@@ -28,11 +30,13 @@ final class SliceService {
         final Link link;
         final int ledger;
         final Slice slice;
+        final HistoryTip tip;
         LogCursor end;
         int stepCount;
         int maxBytes;
 
-        Scan(Link link, int ledger, LogCursor start) {
+        Scan(Link link, int ledger, LogCursor start, HistoryTip tip) {
+            this.tip = tip;
             this.link = link;
             this.ledger = ledger;
             slice = new Slice(start);
@@ -80,8 +84,8 @@ final class SliceService {
     }
 
     /** The reply ends with the batch that brings it to maxBytes, because the replica executes it in one piece. */
-    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes) {
-        var scan = new Scan(link, ledger, cursor);
+    void onFetchSlice(Link link, int ledger, LogCursor cursor, int maxBytes, HistoryTip tip) {
+        var scan = new Scan(link, ledger, cursor, tip);
         scan.maxBytes = Math.clamp(maxBytes, 1, maxSliceBytes);
         waitingScans.put(new Requester(link.getPeer(), ledger), scan);
     }
@@ -102,10 +106,42 @@ final class SliceService {
     private void startScan(Scan scan) {
         LogCursor committed = committedState.getCursor();
         if (scan.end.position() < committed.position()) {
-            continueScan(scan);
+            checkTipAndScan(scan);
         } else {
             boolean isContradicted = scan.end.position() == committed.position() && !scan.end.equals(committed);
             sendReply(scan, isContradicted ? Slice.STATUS_CONTRADICTED : Slice.STATUS_NOT_REACHED);
+        }
+    }
+
+    /**
+     * The log has no checksum for a cursor in a dropped segment. The replica's last record must then be from the last
+     * batch of its ledger before the next retained segment.
+     */
+    private void checkTipAndScan(Scan scan) {
+        Segment next = log.getSegments().get(log.findIndexAfter(scan.end.position()));
+        if (next == null || scan.tip.equals(HistoryTip.NONE) || scan.tip.endPosition() > scan.end.position()) {
+            continueScan(scan);
+            return;
+        }
+        long lastPosition = LogSummary.readAtStart(next).getLastPosition(scan.ledger);
+        long noOpIndex = next.getFirstIndex() + 1;
+        if (scan.tip.endPosition() < lastPosition) {
+            // The replica lacks that batch, or has received and not yet executed it.
+            continueScan(scan);
+        } else if (scan.tip.position() > lastPosition) {
+            sendReply(scan, Slice.STATUS_CONTRADICTED);
+        } else if (noOpIndex > raft.getCommitIndex()) {
+            sendReply(scan, Slice.STATUS_NOT_REACHED);
+        } else {
+            isScanning = true;
+            log.read(
+                    readQueue,
+                    noOpIndex,
+                    noOpIndex,
+                    1,
+                    entries -> SequencerState.readLastBatchTime(entries.getFirst(), scan.ledger),
+                    lastTime ->
+                            finishStep(scan, lastTime.map(millis -> millis == 0 || millis == scan.tip.timeMillis())));
         }
     }
 
@@ -130,16 +166,19 @@ final class SliceService {
                 raft.getCommitIndex(),
                 READ_STEP_BYTES,
                 scan::addEntries,
-                isContinuous -> {
-                    isScanning = false;
-                    if (isContinuous.isEmpty()) {
-                        finishScan(scan, Slice.STATUS_NOT_REACHED);
-                    } else if (isContinuous.get()) {
-                        continueScan(scan);
-                    } else {
-                        sendReply(scan, Slice.STATUS_CONTRADICTED);
-                    }
-                });
+                isContinuous -> finishStep(scan, isContinuous));
+    }
+
+    /** isContinuous is empty if the read failed. */
+    private void finishStep(Scan scan, Optional<Boolean> isContinuous) {
+        isScanning = false;
+        if (isContinuous.isEmpty()) {
+            finishScan(scan, Slice.STATUS_NOT_REACHED);
+        } else if (isContinuous.get()) {
+            continueScan(scan);
+        } else {
+            sendReply(scan, Slice.STATUS_CONTRADICTED);
+        }
     }
 
     /** Advances the scan over the segments, retained or dropped, that hold no further record of its ledger. */

@@ -4,7 +4,6 @@ import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.FixedSettings;
-import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -35,6 +34,13 @@ public final class StateArchiver {
     private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
 
     private static final int KEPT_VERSION_COUNT = 2;
+
+    /** An immutable copy of what a background task uploads. */
+    private record Upload(StateVersion version, ClusterConfig cluster, TokenTable tokens, long loggedLayoutVersion) {
+        RollbackCheck.CommandVersions getCommandVersions() {
+            return new RollbackCheck.CommandVersions(tokens.getVersion(), loggedLayoutVersion);
+        }
+    }
 
     private final NodeRuntime runtime;
     private final @Nullable Archive archive;
@@ -140,9 +146,10 @@ public final class StateArchiver {
             return;
         }
         var version = new StateVersion(position, entryIndex, committed.getLogId());
+        var upload = new Upload(version, cluster, tokens, committed.getLayoutVersion());
         startTask(
                 store -> {
-                    uploadAsLeader(store, version, cluster, tokens);
+                    uploadAsLeader(store, upload);
                     return tokens;
                 },
                 uploaded -> {
@@ -164,8 +171,7 @@ public final class StateArchiver {
         StateVersion expected = polledVersion;
         var version = new StateVersion(committed.getPosition(), entryIndex, committed.getLogId());
         polledVersion = version;
-        ClusterConfig cluster = runtime.getCluster();
-        TokenTable tokens = committed.getTokens();
+        var upload = new Upload(version, runtime.getCluster(), committed.getTokens(), committed.getLayoutVersion());
         startTask(
                 store -> {
                     ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::readVersions);
@@ -174,8 +180,9 @@ public final class StateArchiver {
                         head = rollbackCheck.readHead(store, ArchiveHead::read);
                         if (head.listOwners().equals(List.of(version.logId()))
                                 && head.getPosition() <= version.position()
-                                && !rollbackCheck.hasNewerArchivedTokens(version.logId(), tokens)) {
-                            writeVersion(store, head, version, createState(store, head, version, cluster, tokens));
+                                && !rollbackCheck.hasNewerArchivedCommands(
+                                        version.logId(), upload.getCommandVersions())) {
+                            writeVersion(store, head, version, createState(store, head, upload));
                         }
                     }
                     return head;
@@ -184,12 +191,11 @@ public final class StateArchiver {
     }
 
     private boolean isLayoutAdopted(SequencerState committed) {
-        Layout layout = committed.getLayout();
-        return layout == null
-                || layout.version() <= runtime.getCluster().layout().version();
+        return committed.getLayoutVersion() <= runtime.getCluster().layout().version();
     }
 
-    private void uploadAsLeader(Archive store, StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+    private void uploadAsLeader(Archive store, Upload upload) {
+        StateVersion version = upload.version;
         if (rollbackCheck.mayCreateStore()) {
             store.createProvisionalStore();
         }
@@ -201,10 +207,10 @@ public final class StateArchiver {
         }
         if (rollbackCheck.isAwaitingArchive()
                 || rollbackCheck.getArchivedPosition() > version.position()
-                || rollbackCheck.hasNewerArchivedTokens(version.logId(), tokens)) {
+                || rollbackCheck.hasNewerArchivedCommands(version.logId(), upload.getCommandVersions())) {
             return;
         }
-        ArchivedState state = createState(store, head, version, cluster, tokens);
+        ArchivedState state = createState(store, head, upload);
         writeVersion(store, head, version, state);
         rollbackCheck.onLeaderUpload(version.position());
         state.write(store, ArchivedState.KEY);
@@ -215,8 +221,8 @@ public final class StateArchiver {
         }
     }
 
-    private ArchivedState createState(
-            Archive store, ArchiveHead head, StateVersion version, ClusterConfig cluster, TokenTable tokens) {
+    private ArchivedState createState(Archive store, ArchiveHead head, Upload upload) {
+        ClusterConfig cluster = upload.cluster;
         ArchivedState previous = head.leaderState == null && restoredPosition > 0
                 ? ArchivedState.readIfIntact(store, ArchivedState.INITIAL_KEY)
                 : head.leaderState;
@@ -224,12 +230,13 @@ public final class StateArchiver {
                 .mapToObj(ledger -> previous == null ? 0 : previous.getCreationBound(ledger))
                 .toList();
         return new ArchivedState(
-                version.logId(),
-                version.position(),
+                upload.version.logId(),
+                upload.version.position(),
                 cluster.layout(),
                 formatConfiguration(cluster),
-                tokens,
-                creationBounds);
+                upload.tokens,
+                creationBounds,
+                upload.loggedLayoutVersion);
     }
 
     /** The running configuration has this node's overrides, and the addresses as of its start. */

@@ -14,7 +14,7 @@ public final class MessageType {
     /** Sequencer to relay: no body. The log no longer has afterPosition, or no batch ends there. */
     public static final int BATCHES_UNAVAILABLE = 42;
 
-    /** Replica to sequencer: varint ledger, {@link LogCursor}, varint size at which the slice ends. */
+    /** Replica to sequencer: varint ledger, {@link LogCursor}, varint size at which the slice ends, its history tip. */
     public static final int FETCH_SLICE = 43;
 
     /** Sequencer to replica: varint ledger, a {@link Slice} status byte, and the slice if the status is OK. */
@@ -140,7 +140,9 @@ public final class MessageType {
 
     /**
      * Reply to FETCH_LOG_END, once the sequencer is trusted: its send time, varint last position of the log, long log id,
-     * boolean the log has passed the rollback check, boolean the archive's directory is missing.
+     * boolean the log has passed the rollback check with an archive, boolean the archive's directory is missing. Then, for
+     * a sequencer without an archive: boolean the log has passed, boolean the archive has answered, varint its position,
+     * and a count of items of long log id, varint token table version and varint layout version.
      */
     public static final int LOG_END = 91;
 
@@ -158,6 +160,12 @@ public final class MessageType {
 
     /** Replica to sibling: varint ledger. */
     public static final int CLOSE_SNAPSHOT = 96;
+
+    /** Sequencer to any node whose greeting offers it: no body. Types 120-122 are private to the membership layer. */
+    public static final int FETCH_CLOCK = 125;
+
+    /** Reply to FETCH_CLOCK: long wall-clock time in milliseconds. */
+    public static final int CLOCK = 126;
 
     private MessageType() {}
 }

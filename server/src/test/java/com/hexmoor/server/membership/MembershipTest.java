@@ -105,6 +105,20 @@ class MembershipTest {
         assertThat(getProcess(0).getCluster().layout()).isEqualTo(GROWN);
     }
 
+    /** The previous release did not store a layout that it took from its file. */
+    @Test
+    void nodeWithAnOlderStoredLayoutGetsThatOfItsFileBeforeAnyMessage() {
+        new LayoutStore(cluster.getMachine(1).getDisk()).saveLayout(CONFIG.layout());
+        cluster.getMachine(1).setFileConfig(CONFIG.withLayout(GROWN));
+        List.of(0, 1).forEach(this::startNode);
+        getProcess(0).adoptLayout(GROWN);
+        assertThat(getProcess(1).getCluster().layout()).isEqualTo(CONFIG.layout());
+
+        sendMessage(0, 1);
+
+        assertThat(deliveries).containsExactly(3);
+    }
+
     @Test
     void heldMessagesAreDroppedWhenAnotherLayoutGetsTheirVersion() {
         cluster.getMachine(1).setFileConfig(createEditedConfig(GROWN.version()));

@@ -6,7 +6,6 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -99,7 +98,6 @@ class LogIndexTest {
     }
 
     @Test
-    @ExpectedFailure("EUR is admitted")
     void fullCompactedIndexDoesNotStopOtherLedgers() {
         var group = new SequencerGroup(1, Map.of("log_index_bytes", "4000"));
         for (int count = 0; count < 400; count++) {

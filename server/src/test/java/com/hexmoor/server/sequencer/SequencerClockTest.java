@@ -5,16 +5,20 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.config.NodeConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Batch time while one sequencer's wall clock is wrong. */
+/** Batch time while wall clocks are wrong. */
 class SequencerClockTest {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long MAX_ERROR_MILLIS = 10;
@@ -103,7 +107,8 @@ class SequencerClockTest {
     }
 
     @Test
-    void followsJumpOfTwoClocks() {
+    void followsJumpOfFiveOfTheNineClocks() {
+        setClockOffsets(node -> node.role() == Role.RELAY, DAY_MILLIS);
         group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
         group.getMachine(secondFollower).setClockOffsetMillis(DAY_MILLIS);
         group.scheduler.runFor(SECOND);
@@ -188,9 +193,8 @@ class SequencerClockTest {
         checkBatchTime();
     }
 
-    /** The leader sees the same samples as when its only follower starts to run slow. */
+    /** Only the witnesses tell this from a follower that starts to run slow. */
     @Test
-    @ExpectedFailure("to be between")
     void ignoresDriftOfLeaderThatBeginsWhileOneSequencerIsDead() {
         group.getMachine(secondFollower).crash();
         group.scheduler.runFor(5 * SECOND);
@@ -198,6 +202,83 @@ class SequencerClockTest {
         startDrift(leader, 3000);
 
         checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3000, -3000})
+    void ignoresDriftOfLeaderThatBeginsWhileAZoneIsDead(long partsPerMillion) {
+        findMachines(node -> node.zone() == secondFollower && node.role() != Role.GATEWAY)
+                .forEach(SimulatedMachine::crash);
+        group.scheduler.runFor(5 * SECOND);
+        startDrift(leader, partsPerMillion);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, 200})
+    void ignoresJumpOnAnyTwoSequencers(long offsetMillis) {
+        for (int sequencer = 0; sequencer < 3; sequencer++) {
+            group.getMachine(sequencer).setClockOffsetMillis(offsetMillis);
+            checkBatchTimeDuringJump((sequencer + 1) % 3, offsetMillis);
+            group.getMachine(sequencer).setClockOffsetMillis(0);
+            group.scheduler.runFor(SECOND);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresJumpOfEveryClockInTheLeadersZone(long offsetMillis) {
+        setClockOffsets(node -> node.zone() == leader, offsetMillis);
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void witnessesAloneDoNotMoveTheTime(long offsetMillis) {
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, offsetMillis);
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+        group.getMachine(secondFollower).crash();
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, 0})
+    void sequencersThatStartWithDifferentClocksWaitForWitnesses(long offsetMillis) {
+        List<SimulatedMachine> paused =
+                findMachines(node -> node.role() == Role.RELAY || (node.role() == Role.LEDGER && node.zone() > 0));
+        paused.forEach(SimulatedMachine::pause);
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).crash());
+        setClockOffsets(node -> node.index() < 2, offsetMillis);
+        IntStream.range(0, 3).forEach(group::start);
+        group.scheduler.runFor(10 * SECOND);
+        assertThat(group.gateways.getFirst().client.isAcceptingChunks()).isEqualTo(offsetMillis == 0);
+
+        paused.forEach(SimulatedMachine::resume);
+        checkBatchTime();
+    }
+
+    @Test
+    void delayedSamplesDoNotHoldTheTimeBackWithASlowClockAndADeadSequencer() {
+        crashSecondFollowerWithLeaderOffset(0);
+        group.getMachine(leader).setClockOffsetMillis(-DAY_MILLIS);
+        group.cluster.getNetwork().setExtraLatencyNanos(firstFollower, SECOND / 25);
+        group.scheduler.runFor(30 * SECOND);
+        group.cluster.getNetwork().setExtraLatencyNanos(firstFollower, 0);
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    private List<SimulatedMachine> findMachines(Predicate<NodeConfig> isSelected) {
+        return group.cluster.getMachines().stream()
+                .filter(machine -> isSelected.test(machine.getConfig()))
+                .toList();
+    }
+
+    private void setClockOffsets(Predicate<NodeConfig> isSelected, long offsetMillis) {
+        findMachines(isSelected).forEach(machine -> machine.setClockOffsetMillis(offsetMillis));
     }
 
     private void crashSecondFollowerWithLeaderOffset(long offsetMillis) {

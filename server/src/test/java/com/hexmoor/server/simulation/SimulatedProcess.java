@@ -12,6 +12,7 @@ import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerSupport;
 import com.hexmoor.server.runtime.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -88,6 +89,16 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     @Override
     public long getPeerLayoutVersion(Link link) {
         return getMembership().getPeerLayoutVersion(link);
+    }
+
+    @Override
+    public boolean hasPeerArchive(int peer) {
+        return getMembership().hasPeerArchive(peer);
+    }
+
+    @Override
+    public PeerSupport getClockSupport(Link link) {
+        return getMembership().getClockSupport(link);
     }
 
     @Override

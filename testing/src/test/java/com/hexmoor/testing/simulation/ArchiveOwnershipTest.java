@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
@@ -214,6 +216,46 @@ class ArchiveOwnershipTest {
         archive.getObjects().putAll(delayedWrites);
 
         assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+    }
+
+    /** A leader of format version 2 writes only ArchivedState.KEY. */
+    @Test
+    void laterTokensAtTheSamePositionAreReadFromTheLeadersCopy() {
+        Map<String, byte[]> versions = archive.getObjects().subMap("cluster/states/", "cluster/states0");
+        Map<String, byte[]> oldVersions = Map.copyOf(versions);
+        long oldTokenVersion = ArchivedState.read(archive).tokens().getVersion();
+        cluster.workload
+                .getAdmin()
+                .sendRequestWithRetries(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()), _ -> {});
+        runFor(5);
+
+        versions.clear();
+        versions.putAll(oldVersions);
+
+        assertThat(ArchivedState.read(archive).tokens().getVersion()).isGreaterThan(oldTokenVersion);
+    }
+
+    @Test
+    void sequencersWithoutAnArchiveUrlWaitForTheAnswerOfAPeerThatHasOne() {
+        List<SimulatedMachine> sequencers = listSequencers();
+        sequencers.forEach(SimulatedMachine::crash);
+        sequencers
+                .subList(1, 3)
+                .forEach(machine -> ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", "")));
+        archive.setFailureProbability(1);
+        sequencers.forEach(machine -> machine.start(NodeFactory::createNode));
+        runFor(3);
+        sequencers.getFirst().pause();
+        runFor(3);
+        sequencers.getFirst().resume();
+        cluster.submitTransfers(5);
+        runFor(10);
+        assertThat(cluster.workload.isFinished()).isFalse();
+
+        archive.setFailureProbability(0);
+
+        cluster.requireFinished(10 * SECOND);
+        assertThat(sequencers.getFirst().getStatus().leader()).isFalse();
     }
 
     @Test

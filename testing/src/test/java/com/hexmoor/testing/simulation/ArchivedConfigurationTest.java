@@ -7,7 +7,6 @@ import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
@@ -55,7 +54,6 @@ class ArchivedConfigurationTest {
     }
 
     @Test
-    @ExpectedFailure("the archived segment size")
     void archiveKeepsAFixedSettingThatAllSequencersHaveChanged() {
         for (SimulatedMachine machine : sequencers) {
             editSettings(machine, Map.of("history_segment_bytes", "8192"));
@@ -66,6 +64,28 @@ class ArchivedConfigurationTest {
         assertThat(new ClusterBackup(archive).getConfiguration())
                 .as("the archived segment size")
                 .contains("history_segment_bytes = \"4096\"");
+    }
+
+    @Test
+    void sequencersWithAChangedFixedSettingServeNoEmptyReplicaUntilItIsCorrected() {
+        SimulatedMachine replica = cluster.replicas.getFirst();
+        for (String value : List.of("8192", "4096")) {
+            for (SimulatedMachine machine : sequencers) {
+                editSettings(machine, Map.of("history_segment_bytes", value));
+                cluster.restartMachine(machine, _ -> {});
+            }
+            editSettings(replica, Map.of("history_segment_bytes", value));
+            cluster.restartWithEmptyDisk(replica);
+            cluster.runFor(10);
+
+            boolean isCorrected = value.equals("4096");
+            assertThat(replica.getStatus().replicas().getFirst().position() > 0).isEqualTo(isCorrected);
+            assertThat(sequencers)
+                    .flatMap(machine -> machine.getStatus().problems())
+                    .filteredOn(problem -> problem.contains("which the log has recorded"))
+                    .hasSize(isCorrected ? 0 : 3);
+        }
+        cluster.commitTransfers("USD", 10);
     }
 
     @Test

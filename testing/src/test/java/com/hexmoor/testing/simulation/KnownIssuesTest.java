@@ -91,7 +91,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(COMMIT_PROMISE)
     void twoWrongClocksExpireNoTransfer() {
         checkExpiryAfterClockJumps(2);
     }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.NodeStatus;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,13 +147,28 @@ class ReplicaDamageTest {
 
     /** A sequencer skips dropped segments that lack the ledger, and no longer has their checksums. */
     @Test
-    @ExpectedFailure("the state of the other log")
     void replicaOfAnotherLogDoesNotSkipADroppedLogSegment() {
         requireOtherLogRefused("USD", "EUR", 4096);
     }
 
-    /** Every other node returns on an old disk, and the log then continues past the first replica's position. */
+    /** The last USD operation of the new log is at or after the replica's, so only the batch times differ. No sibling runs. */
+    @ParameterizedTest
+    @CsvSource({"USD", "EUR"})
+    void replicaOfAnotherLogDoesNotSkipDroppedOperationsOfItsLedger(String oldLedger) {
+        requireOtherLogRefused(oldLedger, 4096, cluster -> {
+            cluster.commitTransfers("USD", 10);
+            cluster.commitTransfers("EUR", 1000);
+            cluster.replicas.forEach(SimulatedMachine::crash);
+        });
+    }
+
     private static void requireOtherLogRefused(String oldLedger, String newLedger, int logSegmentBytes) {
+        requireOtherLogRefused(oldLedger, logSegmentBytes, cluster -> cluster.commitTransfers(newLedger, 1000));
+    }
+
+    /** Every other node returns on an old disk, and the log then continues past the first replica's position. */
+    private static void requireOtherLogRefused(
+            String oldLedger, int logSegmentBytes, Consumer<DamageCluster> continueLog) {
         var cluster = new DamageCluster(
                 Map.of("snapshot_min_lag_bytes", "100000000", "log_segment_bytes", Integer.toString(logSegmentBytes)));
         SimulatedMachine machine = cluster.replicas.getFirst();
@@ -169,7 +184,7 @@ class ReplicaDamageTest {
             others.get(index).start(NodeFactory::createNode);
         }
         cluster.runFor(10);
-        cluster.commitTransfers(newLedger, 1000);
+        continueLog.accept(cluster);
         machine.start(NodeFactory::createNode);
         cluster.runFor(10);
         assertThat(machine.getStatus().replicas())

@@ -10,6 +10,7 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -30,7 +31,6 @@ class UndetectedRollbackTest {
     private final SimulatedMachine nextLeader = cluster.getMachine("sequencer-1");
 
     @Test
-    @ExpectedFailure(PROMISE)
     void leaderWithoutAnArchiveUrlDetectsARollback() {
         rollBackDisks(30 * SECOND);
         ArchivedConfigurationTest.editSettings(nextLeader, Map.of("archive_url", ""));
@@ -45,7 +45,6 @@ class UndetectedRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void rollbackOfAnArchivedLayoutChangeIsDetected() {
         rollBackDisks(30 * SECOND, () -> {
             var operator = new Reconfiguration(cluster.context, cluster.workload, 1);
@@ -71,6 +70,16 @@ class UndetectedRollbackTest {
     @Test
     void rollbackOfArchivedTransfersIsDetected() {
         rollBackDisks(30 * SECOND);
+        requireNoAdmission();
+    }
+
+    @Test
+    void rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected() {
+        var created = (Reply.CreatedToken) sendRequest(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()));
+        rollBackDisks(
+                30 * SECOND,
+                () -> sendRequest(new Request.RevokeToken(created.token().id())));
+        cluster.context.getCluster().getArchive().delete(ArchivedState.KEY);
         requireNoAdmission();
     }
 

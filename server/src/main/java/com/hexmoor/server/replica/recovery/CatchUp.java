@@ -226,7 +226,7 @@ public final class CatchUp {
             message = tipReader.get().encode(HistoryServer.encodeRequest(ledger, cursor.position(), windowBytes));
         } else if (nowNanos >= nextSliceNanos && !known.isAwaitingFirstReplies(nowNanos)) {
             cursor.encode(message.writeByte(MessageType.FETCH_SLICE).writeVarint(ledger));
-            message.writeVarint(maxSliceBytes);
+            tipReader.get().encode(message.writeVarint(maxSliceBytes));
         } else {
             return null;
         }
