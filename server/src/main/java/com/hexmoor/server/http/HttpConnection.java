@@ -4,6 +4,7 @@ import com.hexmoor.protocol.model.HexmoorException;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.net.ConnectionTable;
+import com.hexmoor.server.process.net.RemainderCompactor;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,8 +19,9 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -78,6 +80,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean hasPrincipal;
     private boolean isDraining;
     private boolean isLingering;
+    private boolean hasRecentInput;
     private boolean hasDroppedMessages;
     private boolean isInputEnded;
     private boolean isBodyDropped;
@@ -102,13 +105,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES).maxMessagesPerRead(1));
-        channel.pipeline()
-                .addLast(
-                        new HttpServerCodec(new HttpDecoderConfig()
-                                .setMaxChunkSize(MAX_READ_BYTES)
-                                .setHeadersFactory(RequestHeaders.FACTORY)
-                                .setTrailersFactory(RequestHeaders.FACTORY)),
-                        connection);
+        // HttpServerCodec would hide its decoder's buffer, and reset a connection with many pipelined requests.
+        RemainderCompactor.addDecoder(
+                channel.pipeline(),
+                new HttpRequestDecoder(new HttpDecoderConfig()
+                        .setMaxChunkSize(MAX_READ_BYTES)
+                        .setHeadersFactory(RequestHeaders.FACTORY)
+                        .setTrailersFactory(RequestHeaders.FACTORY)));
+        channel.pipeline().addLast(new HttpResponseEncoder(), connection);
         Future<?> ticker = channel.eventLoop()
                 .scheduleWithFixedDelay(connection::closeIfStalled, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> ticker.cancel(false));
@@ -118,6 +122,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (isInputEnded) {
             hasDroppedMessages = true;
+            hasRecentInput = isLingering;
             ReferenceCountUtil.release(message);
         } else {
             input.add((HttpObject) message);
@@ -190,7 +195,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         updateAutoRead();
     }
 
-    /** A client that pipelines may still be sending, so its input is discarded until it closes or the time is over. */
+    /** A client that pipelines may still be sending, so its input is discarded until it closes, pauses, or the idle timeout passes. */
     private void closeAfterOutput() {
         // During a drain, a request can also arrive later, while the kernel still sends a recent response.
         boolean expectsInput = hasDroppedMessages || (isDraining && exchange != null && idleTicks <= 1);
@@ -199,9 +204,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (!isLingering) {
             isLingering = true;
             socket.shutdownOutput();
-            Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+            Future<?> timeout = channel.eventLoop()
+                    .scheduleWithFixedDelay(
+                            this::closeIfInputStopped, LINGER_SECONDS, LINGER_SECONDS, TimeUnit.SECONDS);
             channel.closeFuture().addListener(_ -> timeout.cancel(false));
         }
+    }
+
+    private void closeIfInputStopped() {
+        if (!hasRecentInput) {
+            channel.close();
+        }
+        hasRecentInput = false;
     }
 
     private boolean canConsumeInput() {
@@ -324,6 +338,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 HttpUtil.isKeepAlive(request) && !isDraining && !awaitsContinue && !(isInputEnded && input.isEmpty());
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+        if (request.method().equals(HttpMethod.HEAD)) {
+            response.content().clear();
+        }
         channel.writeAndFlush(response).addListener(write -> {
             answered.releaseMemory();
             if (hasPrincipal && answered.isAnonymous()) {

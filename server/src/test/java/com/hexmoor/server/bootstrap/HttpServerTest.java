@@ -149,6 +149,19 @@ class HttpServerTest {
     }
 
     @Test
+    void closingConnectionLingersWhileRequestsArrive() throws Exception {
+        nodes.start(TestNodes.GATEWAY);
+        try (Socket socket = sendText(TestNodes.GATEWAY, HEALTH_REQUEST.repeat(2))) {
+            for (int count = 0; count < 150; count++) {
+                socket.getOutputStream().write(HEALTH_REQUEST.getBytes(StandardCharsets.UTF_8));
+                Thread.sleep(20);
+            }
+
+            assertThat(listStatusCodes(readText(socket))).containsExactly("200");
+        }
+    }
+
+    @Test
     void droppedRequestsDoNotResetTheConnection() throws Exception {
         nodes.start(TestNodes.GATEWAY);
         String nextHead = formatHead(TestNodes.VALID_TOKEN, "Content-Length: 4000000");

@@ -91,6 +91,38 @@ class HttpConnectionTest {
         assertThat(readResponses()).startsWith("HTTP/1.1 400").contains("header fields");
     }
 
+    @Test
+    void incompleteLineDoesNotRetainTheReadBuffer() {
+        ByteBuf readBuffer = Unpooled.buffer(64 << 10).writeBytes((GET + "GET /").getBytes(US_ASCII));
+
+        channel.writeInbound(readBuffer);
+
+        assertThat(readBuffer.refCnt()).isZero();
+        sendText(" HTTP/1.1\r\n\r\n");
+        assertThat(readResponses().split("200 OK", -1)).hasSize(3);
+    }
+
+    @Test
+    void deepPipelineWithinTheBudgetIsAnswered() {
+        sendText(GET.repeat(300));
+
+        assertThat(readResponses().split("200 OK", -1)).hasSize(301);
+    }
+
+    @Test
+    void responseToHeadHasALengthAndNoBody() {
+        sendText("HEAD / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst");
+
+        assertThat(readResponses()).contains("content-length: 5").endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void requestWithTwoBodyLengthsEndsTheConnection() {
+        sendText("POST / HTTP/1.1\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + GET);
+
+        assertThat(readResponses()).containsOnlyOnce("content-length").contains("connection: close");
+    }
+
     private void sendText(String text) {
         channel.writeInbound(Unpooled.wrappedBuffer(text.getBytes(US_ASCII)));
     }

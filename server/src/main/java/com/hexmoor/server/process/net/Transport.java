@@ -19,6 +19,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
@@ -201,7 +202,11 @@ public final class Transport {
                             reportRefused(replaced, "port " + port + " is at its connection limit");
                             replaced.close();
                         }
-                        if (context != null) {
+                        // The native engine keeps an incomplete record in its own buffer.
+                        if (context instanceof JdkSslContext) {
+                            RemainderCompactor.addDecoder(
+                                    channel.pipeline(), TlsContexts.createHandler(context, channel));
+                        } else if (context != null) {
                             channel.pipeline().addLast(TlsContexts.createHandler(context, channel));
                         }
                         initializer.accept(channel);
