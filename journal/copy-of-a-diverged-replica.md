@@ -1,23 +1,41 @@
-# A copy of a diverged replica outvoted the correct ones
+# Copies of a diverged replica outvoted the correct ones
 
 **Found by** a model's independent test of the operator's tools. A move copied a diverged replica while the others were paused. Each of those then lost a vote by one to two, and
-copied the wrong state. `status` printed "no problems".
+copied the wrong state. `status` printed "no problems". Models' reviews of the first fix found four more ways to the same end, each shown in the simulator:
 
-**Cause.** A snapshot needed no second sibling's agreement, and the relay counted the copy as an independent vote. An emptied disk and a rebuild had the same defect.
+- Two copies of one source confirmed each other.
+- A copy of a copy was confirmed by the first source.
+- A record that was altered before a replica stored it reached a sibling that fetched the history.
+- A copy had a full vote on [conflicting outcomes](outcome-conflict-rebuild-loop.md).
 
-**Fix.** A durable marker names a copy's source. While it exists, the replica sends no hashes to the relays, and compares them with its other siblings' itself. An equal hash of the accounts
-confirms it, and any differing hash makes it rebuild. It then sees that its siblings disagree, and executes the history. `status` also reports differing hashes at one position.
+**Cause.** The votes counted nodes, although several nodes can hold the result of one execution, or of one receipt of the input.
 
-Two replicas that lagged behind a lone survivor could also both copy it, and confirm each other. They now execute that lag, up to 256 MiB by default, unless the history is unavailable.
+**Fix.** A durable marker makes a replica *unconfirmed* once it copies a snapshot or fetches operations from a sibling. It then has no vote, and says so in its status, so it confirms nobody either.
+[The rules](../docs/recovery.md#unconfirmed-state) need no list of ancestors: of two confirmed siblings, one is independent of the source, however many copies lie between.
 
-Requiring agreement before the copy would have been simpler. But under load two replicas have a comparable hash only once in 2^20 positions, and with one sibling down a replica would execute
-the whole history.
+That turns the altered record into a tie, and the log has dropped the record by then. So each relay keeps checksums of the input that it has sliced, and the replicas compare their histories with those
+during a tie. This also ends a tie between the only two running copies.
 
-**Cost.** An unconfirmed copy outvotes nobody. A correct copy rebuilds once more if the sibling that it is first compared with has diverged.
+**Options.**
 
-**Limits.** Two copies of one source still confirm each other; otherwise a ledger that was rebuilt from its last copy would never vote again. A record that was altered before a replica stored it
-also reaches a sibling that fetches that history, and those two then agree. In both cases the correct replica is outvoted, and every copy ends with the wrong balance. `DivergencePropagationTest` has an expected failure for each.
+| Option | Result |
+|---|---|
+| Exclude only the direct source from a confirmation | The first fix. It left the four cases above. |
+| Require agreement before a copy | Not built. Under load two replicas have a comparable hash only once in 2^20 positions, and with one sibling down a replica would execute the whole history. |
+| Rebuild a replica whose fetched history is disputed, as a snapshot is | Not built. It would agree with whichever sibling it fetched from, and rebuild without end. |
+| Keep the log until two replicas' hashes agree | Not built. A ledger with a stalled transfer has no hashes, so a lost ledger would make healthy ones fill the log. |
+| A checksum for each ledger in the sequencers' replicated state | Not built. It would survive restarts, but changes the log's format, and a sequencer would have to split every batch by ledger. |
 
-**Measured.** The tester's script, with the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
+**Cost.** A relay computes a CRC-32C of each ledger's part of each batch, on the path of every transfer, and keeps up to 20 KB for each ledger. A catch-up from a sibling syncs a directory twice. The link protocol is
+version 4; a sibling of an earlier version counts as confirmed. A correct snapshot rebuilds once more if a diverged sibling contradicts it before it is confirmed. A tie that a dependent vote used to decide, rightly or wrongly,
+can now last until an operator ends it.
 
-**Tests.** `DivergedReplicaTest.copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor` and `confirmedCopyOutvotesItsSourceAfterALaterDivergence`; `ClusterStatusTest`.
+**Measured.** After the first fix, with the tester's script and the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
+
+**Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`
+and `confirmedCopyOutvotesItsSourceAfterALaterDivergence`; `ClusterStatusTest`.
+
+## Why it stays open
+
+If two zones' relays restart between the alteration and the comparison, nothing but the two histories knows the record. No replica is outvoted, and `status` reports the differing hashes, but the altered
+copies go on answering. Only the last option above would decide that tie. `DivergencePropagationTest.alteredRecordIsFoundAfterTheRelaysHaveRestarted` is the expected failure.

@@ -7,10 +7,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| `CopyConfirmation` | A copy of a copy of a diverged replica is confirmed by that replica, and then confirms the first copy. |
-| `LedgerMonitor` | With two copies against two, or two of four diverged differently, none rebuilds. |
-| History | An unsealed segment that is rolled back under a running node could hide an outcome from a corrected balance read. |
-| `ReplicaDirectory` | If a newer generation's marker is lost and an older one remains, the newer files are deleted, as on a rolled-back disk. |
 | Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
 | `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
 | A change of `archive_url` | Files that are archived and deleted locally between the copy and the restart may never reach the new store. |
@@ -21,8 +17,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | [Admission with a lost ledger](waiting-work-admission.md) | A pipeline of transfers that each spend the previous credit can pass the probe, and a chain from a stall's first 200 ms has no limit. Either could pause a node. |
 | `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. A check also waits if its account's undecided amounts sum to 2^63 or more. |
-| `BalanceReader` | One ledger's stalled reads can take a node's whole limit, so that another ledger's large read is cancelled repeatedly. |
-| `ReplicaQueries` | An old query to a named node that waits for a lost ledger blocks all account pages from checkpoints. |
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
 | Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |

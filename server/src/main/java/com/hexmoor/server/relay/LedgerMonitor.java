@@ -24,12 +24,13 @@ final class LedgerMonitor {
 
     private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
-    private static final int MAX_RECENT_HASHES = 16;
 
     final List<ReplicaPeer> replicas = new ArrayList<>();
 
     /** The relay has sliced this ledger from the batches after this position. */
     final long servedSincePosition;
+
+    final DivergenceDetector divergence;
 
     private final NodeRuntime runtime;
     private final long reportSlackNanos;
@@ -40,6 +41,7 @@ final class LedgerMonitor {
     LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
         this.servedSincePosition = servedSincePosition;
+        divergence = new DivergenceDetector(runtime, replicas, servedSincePosition);
         ClusterConfig cluster = runtime.getCluster();
         reportSlackNanos = FeedProtocol.getReportIntervalNanos(cluster) * 3 / 2;
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
@@ -59,19 +61,12 @@ final class LedgerMonitor {
         replica.report = report;
         replica.reportNanos = nowNanos;
         replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
-        for (ReplicaReport.Hash hash : report.hashes()) {
-            if (!replica.recentHashes.contains(hash)) {
-                replica.recentHashes.add(hash);
-                if (replica.recentHashes.size() > MAX_RECENT_HASHES) {
-                    replica.recentHashes.remove();
-                }
-                compareHashes(hash);
-            }
-        }
+        divergence.onHashes(replica, report.hashes());
     }
 
     /** Updates the lag estimates and the choice of publishers, and returns the ledger's health. */
     ClusterHealth.Ledger update(BatchWindow window, long nowNanos, BiConsumer<ReplicaPeer, Boolean> setPublishing) {
+        divergence.doWork(window.getHead().position(), nowNanos);
         live.clear();
         for (ReplicaPeer replica : replicas) {
             long silenceNanos = nowNanos - replica.reportNanos;
@@ -183,28 +178,5 @@ final class LedgerMonitor {
                         live.stream()
                                 .allMatch(
                                         replica -> replica.lagNanos - replica.lagAtReportNanos > reportSlackNanos / 2));
-    }
-
-    /** Tells a replica to rebuild if it alone differs from two or more others at hash's position. */
-    private void compareHashes(ReplicaReport.Hash hash) {
-        var holders = new ArrayList<ReplicaPeer>();
-        var values = new ArrayList<Long>();
-        for (ReplicaPeer replica : replicas) {
-            replica.recentHashes.stream()
-                    .filter(other -> other.position() == hash.position() && other.scope() == hash.scope())
-                    .reduce((earlier, later) -> later)
-                    .ifPresent(other -> {
-                        holders.add(replica);
-                        values.add(other.value());
-                    });
-        }
-        for (int index = 0; index < holders.size() && holders.size() >= 3; index++) {
-            var others = new ArrayList<>(values);
-            long value = others.remove(index);
-            if (others.stream().distinct().count() == 1 && others.getFirst() != value) {
-                holders.get(index).recentHashes.clear();
-                holders.get(index).addSection(FeedProtocol.DIVERGED).writeVarint(hash.position());
-            }
-        }
     }
 }

@@ -4,6 +4,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.RelayTree;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.ClusterHealth;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.RelayHealth;
@@ -126,6 +127,14 @@ final class LedgerPeers {
             setServed(ledger, true);
         }
         return monitor;
+    }
+
+    /** The ledger's monitor may have been removed or replaced while batch was being sliced. */
+    void checksumInput(Batch batch, SlicedBatch sliced, int ledger) {
+        LedgerMonitor monitor = monitors.get(ledger);
+        if (monitor != null && batch.start().position() >= monitor.servedSincePosition) {
+            monitor.divergence.inputChecksums.addBatch(batch, sliced, ledger);
+        }
     }
 
     @Nullable

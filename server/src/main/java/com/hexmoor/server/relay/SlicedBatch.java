@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.wire.Batch;
+import com.hexmoor.server.wire.InputChecksum;
 import com.hexmoor.server.wire.Slice;
 import java.util.BitSet;
 import java.util.Objects;
@@ -64,6 +65,11 @@ final class SlicedBatch {
     void copyRun(int ledger, long timeMillis, Slice target) {
         Run run = getRun(ledger);
         target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), 0, run.items.getLength());
+    }
+
+    void checksumRun(int ledger, long timeMillis, InputChecksum.Builder target) {
+        Run run = getRun(ledger);
+        target.addRun(run.firstPosition, run.lastPosition, timeMillis, run.items.getArray(), run.items.getLength());
     }
 
     private Run getRun(int ledger) {

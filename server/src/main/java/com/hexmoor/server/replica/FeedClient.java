@@ -135,6 +135,7 @@ final class FeedClient {
                 }
                 source = current ? null : source;
             }
+            case FeedProtocol.INPUT_CHECKSUMS -> replica.inputAudit.onRelayChecksums(relay.link.getPeer(), message);
             case FeedProtocol.DIVERGED ->
                 throw new CorruptDataException(
                         "the state hash at position=" + message.readVarint() + " differs from two other replicas'");

@@ -132,6 +132,11 @@ public final class LedgerNode implements Node {
             nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
             freeDiskBytes = runtime.getDisk().getFreeBytes();
             sendDurablePositions();
+            for (ReplicaHost host : hosts) {
+                if (host.pollChecksumRequest()) {
+                    relays.requestInputChecksums(host.ledger);
+                }
+            }
             if (isLayoutConfirmed() && !runtime.isLayoutDisputed()) {
                 retiredReplicas.pollVoters();
             }

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.HeapCredit;
+import com.hexmoor.server.wire.InputChecksum;
 import com.hexmoor.server.wire.ReplicaReport;
 import com.hexmoor.server.wire.SectionWriter;
 import java.util.ArrayList;
@@ -196,6 +197,14 @@ final class RelayConnections {
             }
         });
         return nowNanos + idleIntervalNanos;
+    }
+
+    void requestInputChecksums(int ledger) {
+        for (RelayConnection relay : connections.values()) {
+            if (relay.isAttached(ledger) && runtime.getProtocolVersion(relay.link) >= InputChecksum.PROTOCOL_VERSION) {
+                relay.addSection(FeedProtocol.REQUEST_INPUT_CHECKSUMS, ledger);
+            }
+        }
     }
 
     void flush(long nowNanos) {

@@ -13,6 +13,7 @@ import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.input.InputRunner;
 import com.hexmoor.server.replica.recovery.CatchUp;
 import com.hexmoor.server.replica.recovery.HistoryServer;
+import com.hexmoor.server.replica.recovery.InputAudit;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
 import com.hexmoor.server.replica.recovery.OutcomeServer;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
@@ -43,6 +44,7 @@ final class Replica implements ReplicaView {
     final IdIndex idIndex;
     final Inbox inbox = new Inbox();
     final CatchUp catchUp;
+    final InputAudit inputAudit;
     final OutcomeRepair repair;
     final OutcomeServer outcomeServer;
     final RetryServer retryServer;
@@ -136,6 +138,7 @@ final class Replica implements ReplicaView {
                 services.transferLinks(),
                 memory.getTotalBytes());
         historyServer = new HistoryServer(ledger, history, services.transfers());
+        inputAudit = new InputAudit(runtime, history);
         repair = new OutcomeRepair(runtime, ledger, engine, services.peers());
         outcomeServer = new OutcomeServer(runtime, ledger, engine, history);
         retryServer = new RetryServer(ledger, engine, idIndex);
@@ -206,6 +209,7 @@ final class Replica implements ReplicaView {
         deadline = Math.min(deadline, repair.doWork(nowNanos));
         deadline = Math.min(deadline, Math.min(retryServer.doWork(nowNanos), idRepair.doWork(nowNanos)));
         snapshotServer.doWork(nowNanos);
+        inputAudit.doWork();
         if (input.isAtHistoryEnd() && !diskFull) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), syncHistory(nowNanos)));
         }

@@ -6,11 +6,13 @@ import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.replica.backup.RestoreLoader;
 import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.input.ParallelInputs;
+import com.hexmoor.server.replica.recovery.CatchUp;
 import com.hexmoor.server.replica.recovery.CopyConfirmation;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.Generation;
 import com.hexmoor.server.replica.recovery.GenerationCleanup;
 import com.hexmoor.server.replica.recovery.HistoryPiece;
+import com.hexmoor.server.replica.recovery.InputAudit;
 import com.hexmoor.server.replica.recovery.MoveAdmission;
 import com.hexmoor.server.replica.recovery.OutcomeConflicts;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
@@ -27,6 +29,8 @@ import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.NodeStatus;
 import com.hexmoor.server.runtime.OutcomeConflictException;
+import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.wire.InputChecksum;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
@@ -43,7 +47,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaHost {
     private static final ReplicaReport LOADING_REPORT = new ReplicaReport(0, false, false, List.of(), List.of());
     private static final long MIN_CONFLICT_DELAY_NANOS = 500_000_000;
-    private static final String OUTVOTED_CAUSE = "its outcomes conflict with those of two other replicas";
+    private static final String OUTVOTED_CAUSE =
+            "its outcomes conflict with those of two other replicas, or of one while it is an unconfirmed snapshot";
 
     final int ledger;
     final FeedClient feed;
@@ -82,10 +87,10 @@ final class ReplicaHost {
         feed = new FeedClient(ledger, services.memory().getShare(ledger).getMaxInboxBytes());
         directory = new ReplicaDirectory(runtime.getDisk(), code);
         cleanup = new GenerationCleanup(runtime, ledger, directory, services.peers(), services.fileQueue());
-        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks());
         watchdog = new RebuildWatchdog(runtime, ledger);
         confirmation = new CopyConfirmation(runtime, ledger, directory, services.peers());
-        conflicts = new OutcomeConflicts(runtime, ledger, services.peers());
+        snapshots = new SnapshotClient(runtime, ledger, directory, services.transferLinks(), confirmation);
+        conflicts = new OutcomeConflicts(runtime, ledger, services.peers(), confirmation);
         admission = new MoveAdmission(runtime, ledger, services.memory().getShare(ledger), services.peers());
         if (directory.hasLostMarker()) {
             reportRebuild("the marker file of its generation is missing");
@@ -171,7 +176,7 @@ final class ReplicaHost {
             if (conflicts.isOutvoted(nowNanos)) {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
-            confirmation.doWork(nowNanos);
+            confirmation.doWork(nowNanos, current.inputAudit);
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
             long deadline = current.doWork(nowNanos, diskFull);
@@ -224,15 +229,17 @@ final class ReplicaHost {
     void onMessage(Link link, int type, ByteReader message, long nowNanos) {
         if (replica == null && type == MessageType.OUTCOMES) {
             conflicts.onOutcomes(link.getPeer(), message, nowNanos);
+        } else if (replica == null && type == MessageType.POSITION) {
+            conflicts.onSiblingStatus(link.getPeer(), SiblingStatus.decode(message));
         }
         run(current -> {
             switch (type) {
-                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(message, nowNanos);
+                case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(link.getPeer(), message, nowNanos);
                 case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
                 case MessageType.OUTCOMES -> current.repair.onOutcomes(message, nowNanos);
                 case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
-                case MessageType.HISTORY -> current.catchUp.onHistory(link, HistoryPiece.decode(message), nowNanos);
-                case MessageType.FETCH_POSITION -> onFetchPosition(link);
+                case MessageType.HISTORY -> onHistory(link, HistoryPiece.decode(message), nowNanos);
+                case MessageType.FETCH_POSITION -> onFetchPosition(link, message);
                 case MessageType.POSITION -> onPosition(link, SiblingStatus.decode(message));
                 case MessageType.OPEN_SNAPSHOT ->
                     current.snapshotServer.onOpenSnapshot(link, message.readVarint(), nowNanos);
@@ -260,12 +267,34 @@ final class ReplicaHost {
         });
     }
 
-    private void onFetchPosition(Link link) {
+    private void onHistory(Link link, HistoryPiece piece, long nowNanos) {
+        CatchUp catchUp = getReplica().catchUp;
+        long afterPosition = catchUp.getPosition();
+        boolean hasOperations = piece.records().getRemaining() > HistoryRecord.MARK_BYTES;
+        catchUp.onHistory(link, piece, nowNanos);
+        if (hasOperations && catchUp.getPosition() > afterPosition) {
+            confirmation.onHistoryFetched(link.getPeer(), afterPosition, catchUp.getPosition());
+        }
+    }
+
+    /** See {@link CopyConfirmation#pollChecksumRequest}. */
+    boolean pollChecksumRequest() {
+        return confirmation.pollChecksumRequest();
+    }
+
+    private void onFetchPosition(Link link, ByteReader request) {
+        InputChecksum inputChecksum = request.hasRemaining()
+                ? getReplica()
+                        .inputAudit
+                        .pollChecksum(link.getPeer(), new InputAudit.Range(request.readVarint(), request.readVarint()))
+                : null;
         var status = new SiblingStatus(
                 isReady(),
                 getHistoryBytes(),
                 getReplica().createReport(countsTowardMajority()),
-                getReplica().getAccountCount());
+                getReplica().getAccountCount(),
+                confirmation.isPending(),
+                inputChecksum);
         MessageFragments.sendMessage(
                 link,
                 status.encode(new ByteWriter().writeByte(MessageType.POSITION).writeVarint(ledger)));
@@ -281,9 +310,7 @@ final class ReplicaHost {
         }
         if (confirmation.isPending()) {
             confirmation.compareHashes(
-                    link.getPeer(),
-                    status.report().hashes(),
-                    getReplica().engine.collectHashes());
+                    link.getPeer(), status, getReplica().engine.collectHashes());
         }
     }
 
@@ -436,7 +463,8 @@ final class ReplicaHost {
                             try {
                                 if (!isDeleted) {
                                     replica = open.apply(result.get());
-                                    confirmation.onReplicaOpened();
+                                    confirmation.onReplicaOpened(
+                                            replica.getHistory().getEndPosition());
                                     migrationCleanup =
                                             MigrationCleanup.createIfNeeded(runtime, directory, services.fileQueue());
                                     runtime.log(

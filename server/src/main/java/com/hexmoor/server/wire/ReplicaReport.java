@@ -49,6 +49,10 @@ public record ReplicaReport(
         }
     }
 
+    public static boolean hasContradiction(List<Hash> hashes) {
+        return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
+    }
+
     public ReplicaReport omitHashes() {
         return new ReplicaReport(
                 executedPosition,

@@ -197,6 +197,20 @@ class DivergedReplicaTest {
     }
 
     @Test
+    void copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica() {
+        executeOnDivergedReplica(OVERDRAFT);
+        SimulatedMachine copy = healthy.getLast();
+        cluster.restartWithEmptyDisk(copy);
+        cluster.waitUntilReady(copy);
+        assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
+
+        healthy.getFirst().start(NodeFactory::createNode);
+        cluster.runFor(60);
+        assertThat(hasRebuilt(healthy.getFirst())).isFalse();
+        requireCorrectBalances();
+    }
+
+    @Test
     void confirmedCopyOutvotesItsSourceAfterALaterDivergence() {
         healthy.getFirst().crash();
         cluster.restartWithEmptyDisk(healthy.getLast());

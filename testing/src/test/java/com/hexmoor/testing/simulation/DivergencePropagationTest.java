@@ -5,19 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Siblings catch up from one diverged USD replica. Each expected failure is followed by its control. */
+/** Siblings catch up from one diverged USD replica. */
 class DivergencePropagationTest {
     private static final String PROMISE = "the correct state replaces the diverged one";
 
     @Test
-    @ExpectedFailure(PROMISE)
     void twoCopiesOfADivergedReplicaDoNotOutvoteACorrectOne() {
         checkSnapshotCopies(2);
     }
@@ -28,7 +29,6 @@ class DivergencePropagationTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void alteredRecordDoesNotSpreadThroughFetchedHistory() {
         checkHistoryFetch(true);
     }
@@ -38,7 +38,92 @@ class DivergencePropagationTest {
         checkHistoryFetch(false);
     }
 
+    @Test
+    void copyOfACopyIsNotConfirmedByTheFirstSource() {
+        DamageCluster cluster = startWithDivergedSurvivor();
+        copySnapshot(cluster, cluster.replicas.get(2));
+        cluster.replicas.getFirst().crash();
+        copySnapshot(cluster, cluster.replicas.get(3));
+        cluster.replicas.getFirst().start(NodeFactory::createNode);
+        cluster.restartMachine(cluster.replicas.get(2), SimulatedDisk::losePower);
+        cluster.runFor(10);
+        cluster.replicas.get(1).start(NodeFactory::createNode);
+        requireCorrectBalances(cluster);
+        requireNoRebuild(cluster, cluster.replicas.get(1));
+    }
+
+    @Test
+    void unconfirmedCopiesOutvoteTheirSourceAfterALaterDivergence() {
+        DamageCluster cluster = startWithStandby();
+        cluster.replicas.subList(1, 4).forEach(SimulatedMachine::crash);
+        cluster.commitTransfers("EUR", 2000);
+        for (SimulatedMachine copy : cluster.replicas.subList(1, 3)) {
+            cluster.restartWithEmptyDisk(copy);
+            cluster.runFor(10);
+            assertThat(cluster.findEvents(copy, "snapshot_installed")).hasSize(1);
+        }
+        alterBalance(cluster.replicas.getFirst(), 1);
+        requireCorrectBalances(cluster);
+    }
+
+    @Test
+    void twoEqualCopiesOutvoteTwoThatDifferFromEachOther() {
+        DamageCluster cluster = startWithStandby();
+        List<SimulatedMachine> correct = cluster.replicas.subList(2, 4);
+        correct.forEach(SimulatedMachine::pause);
+        cluster.commitTransfers("EUR", 1);
+        alterBalance(cluster.replicas.get(0), 1);
+        alterBalance(cluster.replicas.get(1), 2);
+        cluster.runFor(1);
+        correct.forEach(SimulatedMachine::resume);
+        requireCorrectBalances(cluster);
+    }
+
+    @Test
+    void alteredRecordIsFoundWithoutAThirdCopy() {
+        DamageCluster cluster = startWithAlteredRecord();
+        requireCorrectBalances(cluster);
+        requireNoRebuild(cluster, cluster.replicas.get(1));
+    }
+
+    @Test
+    void relayThatAltersARecordMakesNoCorrectReplicaRebuild() {
+        var cluster = new DamageCluster(Map.of());
+        cluster.replicas.getLast().crash();
+        cluster.runFor(5);
+        new Divergence(cluster.context, findRelays(cluster).getFirst()).alterOpening(cluster.started.workload, 0);
+        cluster.runFor(5);
+        assertThat(getBalance(cluster.replicas.getFirst())).isNotEqualTo(Divergence.OPENING_BALANCE);
+        requireCorrectBalances(cluster);
+        requireNoRebuild(cluster, cluster.replicas.get(1));
+    }
+
+    @Test
+    void fetchedRecordOutvotesNobodyAfterTheRelaysHaveRestarted() {
+        DamageCluster cluster = spreadRecordAfterRelayRestarts();
+        cluster.runFor(60);
+        cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
+
+        // An operator ends the tie.
+        List<SimulatedMachine> altered = List.of(cluster.replicas.getFirst(), cluster.replicas.getLast());
+        altered.forEach(cluster::restartWithEmptyDisk);
+        requireCorrectBalances(cluster);
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void alteredRecordIsFoundAfterTheRelaysHaveRestarted() {
+        requireCorrectBalances(spreadRecordAfterRelayRestarts());
+    }
+
     private static void checkSnapshotCopies(int copyCount) {
+        DamageCluster cluster = startWithDivergedSurvivor();
+        cluster.replicas.subList(2, 2 + copyCount).forEach(copy -> copySnapshot(cluster, copy));
+        cluster.replicas.get(1).start(NodeFactory::createNode);
+        requireCorrectBalances(cluster);
+    }
+
+    private static DamageCluster startWithStandby() {
         var cluster = new DamageCluster(
                 1,
                 Map.of(
@@ -53,36 +138,59 @@ class DivergencePropagationTest {
                 workload.getAdmin(),
                 List.of(new AccountOpening("USD", Divergence.ACCOUNT, Divergence.OPENING_BALANCE, 0)));
         cluster.commitTransfers("USD", 2000);
+        return cluster;
+    }
+
+    private static DamageCluster startWithDivergedSurvivor() {
+        DamageCluster cluster = startWithStandby();
         cluster.replicas.subList(1, 4).forEach(SimulatedMachine::pause);
         // The relays still have the paused replicas' hashes at the current position.
         cluster.submitTransfers("EUR", 1);
-        AccountTable table = DivergedReplicaTest.getAccountTable(cluster.replicas.getFirst());
-        table.addToBalance(table.find(Divergence.ACCOUNT), 1);
+        alterBalance(cluster.replicas.getFirst(), 1);
         cluster.commitTransfers("USD", 1);
         cluster.replicas.subList(1, 4).forEach(SimulatedMachine::crash);
         cluster.commitTransfers("EUR", 2000);
-
-        for (SimulatedMachine copy : cluster.replicas.subList(2, 2 + copyCount)) {
-            cluster.commitTransfers("EUR", 1);
-            cluster.restartWithEmptyDisk(copy);
-            cluster.runFor(10);
-            assertThat(getBalance(copy)).isEqualTo(Divergence.OPENING_BALANCE + 1);
-        }
-        cluster.replicas.get(1).start(NodeFactory::createNode);
-        requireCorrectBalances(cluster);
+        return cluster;
     }
 
-    private static void checkHistoryFetch(boolean isSourceDiverged) {
+    private static void copySnapshot(DamageCluster cluster, SimulatedMachine copy) {
+        cluster.commitTransfers("EUR", 1);
+        cluster.restartWithEmptyDisk(copy);
+        cluster.runFor(10);
+        assertThat(getBalance(copy)).isEqualTo(Divergence.OPENING_BALANCE + 1);
+    }
+
+    /** The first replica has the record, and the last one is down. */
+    private static DamageCluster startWithAlteredRecord() {
         var cluster = new DamageCluster(Map.of());
         SimulatedMachine diverged = cluster.replicas.getFirst();
-        SimulatedMachine lagging = cluster.replicas.getLast();
-        lagging.crash();
+        cluster.replicas.getLast().crash();
         new Divergence(cluster.context, diverged).alterOpening(cluster.started.workload, 0);
         cluster.started.requireFinished(10 * SECOND);
         // The opening leaves the log and the relays' windows.
         cluster.commitTransfers("EUR", 2000);
         assertThat(getBalance(diverged)).isNotEqualTo(Divergence.OPENING_BALANCE);
+        return cluster;
+    }
 
+    private static DamageCluster spreadRecordAfterRelayRestarts() {
+        DamageCluster cluster = startWithAlteredRecord();
+        SimulatedMachine lagging = cluster.replicas.getLast();
+        cluster.replicas.get(1).crash();
+        findRelays(cluster).forEach(relay -> cluster.restartMachine(relay, _ -> {}));
+        lagging.start(NodeFactory::createNode);
+        cluster.waitUntilReady(lagging);
+        cluster.restartMachine(lagging, SimulatedDisk::losePower);
+        cluster.waitUntilReady(lagging);
+        assertThat(getBalance(lagging)).isNotEqualTo(Divergence.OPENING_BALANCE);
+        cluster.replicas.get(1).start(NodeFactory::createNode);
+        return cluster;
+    }
+
+    private static void checkHistoryFetch(boolean isSourceDiverged) {
+        DamageCluster cluster = startWithAlteredRecord();
+        SimulatedMachine diverged = cluster.replicas.getFirst();
+        SimulatedMachine lagging = cluster.replicas.getLast();
         SimulatedMachine stopped = isSourceDiverged ? cluster.replicas.get(1) : diverged;
         stopped.crash();
         lagging.start(NodeFactory::createNode);
@@ -98,6 +206,19 @@ class DivergencePropagationTest {
                         .map(DivergencePropagationTest::getBalance))
                 .as(PROMISE)
                 .containsOnly(Divergence.OPENING_BALANCE);
+    }
+
+    private static void requireNoRebuild(DamageCluster cluster, SimulatedMachine machine) {
+        assertThat(cluster.findEvents(machine, "replica_rebuilding")).isEmpty();
+    }
+
+    private static List<SimulatedMachine> findRelays(DamageCluster cluster) {
+        return cluster.context.findMachines(node -> node.role() == Role.RELAY);
+    }
+
+    private static void alterBalance(SimulatedMachine machine, long amount) {
+        AccountTable table = DivergedReplicaTest.getAccountTable(machine);
+        table.addToBalance(table.find(Divergence.ACCOUNT), amount);
     }
 
     private static long getBalance(SimulatedMachine machine) {

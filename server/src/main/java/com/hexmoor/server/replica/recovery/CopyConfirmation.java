@@ -1,25 +1,62 @@
 package com.hexmoor.server.replica.recovery;
 
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.wire.InputChecksum;
+import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.lang.System.Logger.Level;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a state that was copied from one sibling with the other siblings' states. Until one of those has the same
- * accounts, the copy's hashes must reach no relay: it and a diverged source would outvote a correct replica.
+ * Withholds a replica's vote while its state may repeat a sibling's error, because the two would outvote a correct replica.
+ * That is so after it has copied a sibling's snapshot, or fetched operations from a sibling's history. Meanwhile the replica
+ * compares its hashes with its siblings' itself. docs/recovery.md has the rules.
  */
 public final class CopyConfirmation {
     private static final long POLL_INTERVAL_NANOS = 500_000_000;
+
+    /** One of two confirmed siblings is independent of this replica's source, over any number of copies. */
+    private static final int INDEPENDENT_COUNT = 2;
+
+    /** A sibling's last status that had a hash to compare. It agrees with this replica if contradictions is empty. */
+    private record Comparison(int node, SiblingStatus status, List<ReplicaReport.Hash> contradictions) {
+        boolean isEqual() {
+            return contradictions.isEmpty();
+        }
+
+        boolean isConfirmed() {
+            return !status.isUnconfirmed();
+        }
+    }
 
     private final NodeRuntime runtime;
     private final int ledger;
     private final ReplicaDirectory directory;
     private final PeerLinks peers;
+    private final Map<Integer, Comparison> comparisonsByNode = new TreeMap<>();
+
+    /** The node indexes of the siblings from which this process has fetched unconfirmed operations. */
+    private final BitSet historySources = new BitSet();
+
     private OptionalInt sourceNode = OptionalInt.empty();
+
+    /** Includes every unconfirmed operation that was fetched; null if there is none. */
+    private InputAudit.@Nullable Range fetchedRange;
+
+    private boolean hasOutcomeConflict;
+    private boolean wasSnapshotContradicted;
     private long nextPollNanos;
 
     public CopyConfirmation(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers) {
@@ -29,43 +66,187 @@ public final class CopyConfirmation {
         this.peers = peers;
     }
 
-    public void onReplicaOpened() {
+    public void onReplicaOpened(long historyEndPosition) {
+        comparisonsByNode.clear();
         sourceNode = directory.findUnconfirmedSource();
+        long afterPosition = directory.findFetchedInput().orElse(Long.MAX_VALUE);
+        fetchedRange =
+                afterPosition < historyEndPosition ? new InputAudit.Range(afterPosition, historyEndPosition) : null;
+        if (fetchedRange == null) {
+            historySources.clear();
+        }
+    }
+
+    /** Must precede the execution of operations in (afterPosition, endPosition] from the history of node. */
+    public void onHistoryFetched(int node, long afterPosition, long endPosition) {
+        if (fetchedRange == null) {
+            directory.markFetchedInput(afterPosition);
+        }
+        fetchedRange =
+                new InputAudit.Range(fetchedRange == null ? afterPosition : fetchedRange.afterPosition(), endPosition);
+        historySources.set(node);
+        comparisonsByNode.clear();
     }
 
     public boolean isPending() {
-        return sourceNode.isPresent();
+        return sourceNode.isPresent() || fetchedRange != null;
+    }
+
+    /** Returns whether a sibling has contradicted a snapshot since this replica was last confirmed. */
+    public boolean wasSnapshotContradicted() {
+        return wasSnapshotContradicted;
+    }
+
+    /** Returns whether this replica's conflict with an outcome of node is independent of every other sibling's. */
+    boolean mayVoteAgainst(int node) {
+        return sourceNode.isEmpty() && (fetchedRange == null || historySources.get(node));
+    }
+
+    /** Records that node has another outcome, and returns whether that alone makes this replica rebuild. */
+    boolean recordOutcomeConflict(int node) {
+        hasOutcomeConflict = true;
+        boolean mustRebuild = sourceNode.isPresent() && sourceNode.getAsInt() != node;
+        wasSnapshotContradicted |= mustRebuild;
+        return mustRebuild;
+    }
+
+    /** Returns whether to request the relays' input checksums, because they cannot see that this replica differs. */
+    public boolean pollChecksumRequest() {
+        boolean isNeeded = hasOutcomeConflict || countSiblings(comparison -> !comparison.isEqual()) > 0;
+        hasOutcomeConflict = false;
+        return isNeeded;
     }
 
     /** The node's reports call this often enough, so it returns no deadline. */
-    public void doWork(long nowNanos) {
-        if (isPending() && nowNanos >= nextPollNanos) {
-            nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            SiblingPositions.requestStatuses(runtime, ledger, peers);
+    public void doWork(long nowNanos, InputAudit audit) {
+        if (!isPending() || nowNanos < nextPollNanos) {
+            return;
+        }
+        nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+        if (sourceNode.isEmpty() && fetchedRange != null && isInputVerified(fetchedRange, audit)) {
+            confirmState();
+        } else {
+            listSiblings().forEach(this::requestStatus);
         }
     }
 
-    /** Throws {@link CorruptDataException} if node is not the source, and has another hash. A confirmation must be pending. */
-    public void compareHashes(int node, List<ReplicaReport.Hash> siblingHashes, List<ReplicaReport.Hash> ownHashes) {
-        if (node == sourceNode.orElseThrow()) {
+    /** Throws {@link CorruptDataException} if the replica must rebuild. A confirmation must be pending. */
+    public void compareHashes(int node, SiblingStatus status, List<ReplicaReport.Hash> ownHashes) {
+        List<ReplicaReport.Hash> siblingHashes = status.report().hashes();
+        List<ReplicaReport.Hash> contradictions = siblingHashes.stream()
+                .filter(hash -> ownHashes.stream().anyMatch(hash::contradicts))
+                .toList();
+        if (contradictions.isEmpty()
+                && ownHashes.stream().filter(this::coversCopiedState).noneMatch(siblingHashes::contains)) {
             return;
         }
-        for (ReplicaReport.Hash own : ownHashes) {
-            if (siblingHashes.stream().anyMatch(own::contradicts)) {
+        List<Integer> siblings = listSiblings();
+        comparisonsByNode.put(node, new Comparison(node, status, contradictions));
+        comparisonsByNode.keySet().retainAll(siblings);
+        if (countSiblings(Comparison::isEqual) == siblings.size()
+                || countSiblings(other -> other.isEqual() && other.isConfirmed()) >= INDEPENDENT_COUNT) {
+            confirmState();
+        } else if (sourceNode.isPresent()) {
+            checkSnapshot(sourceNode.getAsInt());
+        } else {
+            requireNotOutvoted();
+        }
+    }
+
+    private void checkSnapshot(int source) {
+        for (Comparison comparison : List.copyOf(comparisonsByNode.values())) {
+            if (comparison.isEqual()) {
+                continue;
+            }
+            if (comparison.node == source
+                    && comparison.isConfirmed()
+                    && countSiblings(other -> other.isEqual() && other.isConfirmed()) > 0) {
+                confirmState();
+                return;
+            }
+            // Of equal copies that differ from their source, one keeps its state while the others execute the history.
+            if (comparison.node != source
+                    || countSiblings(other -> other.isEqual()
+                                    && other.node > runtime.getSelf().index())
+                            > 0) {
+                wasSnapshotContradicted = true;
                 throw new CorruptDataException(
                         "the state hash of a copied snapshot differs from another replica's at position="
-                                + own.position());
+                                + comparison.contradictions.getFirst().position());
             }
         }
-        if (ownHashes.stream()
-                .anyMatch(own -> own.scope() != ReplicaReport.Scope.OUTCOMES && siblingHashes.contains(own))) {
-            directory.confirmCopy();
-            sourceNode = OptionalInt.empty();
-            runtime.log(
-                    Level.INFO,
-                    "snapshot_confirmed",
-                    "ledger",
-                    runtime.getCluster().ledgers().get(ledger));
+    }
+
+    /** Applies the relays' rule, because they do not get this replica's hashes. */
+    private void requireNotOutvoted() {
+        List<ReplicaReport.Hash> votes = comparisonsByNode.values().stream()
+                .filter(Comparison::isConfirmed)
+                .flatMap(comparison -> comparison.contradictions.stream())
+                .toList();
+        for (ReplicaReport.Hash vote : votes) {
+            if (Collections.frequency(votes, vote) >= INDEPENDENT_COUNT) {
+                throw new CorruptDataException(
+                        "the state hash at position=" + vote.position() + " differs from two other replicas'");
+            }
         }
+    }
+
+    /** If the siblings with other hashes have the same operations in range, those are not the cause of the difference. */
+    private boolean isInputVerified(InputAudit.Range range, InputAudit audit) {
+        long differingCount = countSiblings(other -> !other.isEqual());
+        InputChecksum own = differingCount == 0
+                ? null
+                : audit.pollChecksum(runtime.getSelf().index(), range);
+        return audit.isVerified(range)
+                || (own != null
+                        && differingCount
+                                == countSiblings(
+                                        other -> !other.isEqual() && own.equals(other.status.inputChecksum())));
+    }
+
+    /** The position of an ACCOUNTS hash is the first that it does not cover. */
+    private boolean coversCopiedState(ReplicaReport.Hash hash) {
+        long endPosition = fetchedRange == null ? 0 : fetchedRange.endPosition();
+        return switch (hash.scope()) {
+            case OUTCOMES -> false;
+            case OUTCOMES_AND_ACCOUNTS -> hash.position() >= endPosition;
+            case ACCOUNTS -> hash.position() > endPosition;
+        };
+    }
+
+    private void requestStatus(int node) {
+        var request = new ByteWriter().writeByte(MessageType.FETCH_POSITION).writeVarint(ledger);
+        Comparison comparison = comparisonsByNode.get(node);
+        if (fetchedRange != null && comparison != null && !comparison.isEqual()) {
+            request.writeVarint(fetchedRange.afterPosition()).writeVarint(fetchedRange.endPosition());
+        }
+        Link link = peers.getLink(node);
+        if (link.getQueuedBytes() < SiblingPositions.MAX_QUEUED_BYTES) {
+            link.send(request);
+        }
+    }
+
+    private void confirmState() {
+        directory.confirmCopy();
+        runtime.log(
+                Level.INFO,
+                sourceNode.isPresent() ? "snapshot_confirmed" : "fetched_history_confirmed",
+                "ledger",
+                runtime.getCluster().ledgers().get(ledger));
+        sourceNode = OptionalInt.empty();
+        fetchedRange = null;
+        wasSnapshotContradicted = false;
+        historySources.clear();
+        comparisonsByNode.clear();
+    }
+
+    private long countSiblings(Predicate<Comparison> isCounted) {
+        return comparisonsByNode.values().stream().filter(isCounted).count();
+    }
+
+    private List<Integer> listSiblings() {
+        return SiblingPositions.findSiblings(runtime, ledger).stream()
+                .map(NodeConfig::index)
+                .toList();
     }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaDirectory {
     private static final String MARKER_PREFIX = "generation-";
+
+    /** Marks a generation after its successor's marker is durable, so that a start detects the loss of that marker. */
+    private static final String REPLACED_PREFIX = "replaced-";
+
     private static final Pattern HISTORY_NAME = Pattern.compile("history-([0-9]{1,9})");
 
     private final Disk disk;
@@ -37,11 +42,14 @@ public final class ReplicaDirectory {
         this.disk = disk;
         root = FileOwner.ofLedger(ledgerCode).root();
         OptionalInt lastMarked = listMarkers().max();
-        // Without any marker, files may be a partial snapshot as well as the only copy. They become an earlier
+        boolean hasCurrentMarker = lastMarked.isPresent() && !disk.exists(getReplacedPath(lastMarked.getAsInt()));
+        // Without that marker, files may be a partial snapshot as well as the only copy. They become an earlier
         // generation.
-        generation = lastMarked.orElseGet(() -> listHistories().max().orElse(0));
-        hasLostMarker = lastMarked.isEmpty() && generation > 0;
-        if (lastMarked.isEmpty()) {
+        generation = hasCurrentMarker
+                ? lastMarked.getAsInt()
+                : IntStream.concat(listMarkers(), listHistories()).max().orElse(0);
+        hasLostMarker = !hasCurrentMarker && generation > 0;
+        if (!hasCurrentMarker) {
             startGeneration();
         } else {
             // A crash may have preceded the marker's sync.
@@ -69,7 +77,7 @@ public final class ReplicaDirectory {
         return Version1History.isPresent(disk, previous) ? new Version1History(disk, previous) : null;
     }
 
-    /** Returns whether the start found a history without any generation's marker, and so began a rebuild. */
+    /** Returns whether the start found files without the current generation's marker, and so began a rebuild. */
     public boolean hasLostMarker() {
         return hasLostMarker;
     }
@@ -92,6 +100,7 @@ public final class ReplicaDirectory {
     /** Deletes what an abandoned copy of a snapshot has left, and returns the location for the next one. */
     public Generation clearNextGeneration() {
         deleteFiles(generation + 1);
+        deleteIfPresent(getReplacedPath(generation + 1));
         return getNextGeneration();
     }
 
@@ -108,6 +117,22 @@ public final class ReplicaDirectory {
     /** Returns the index of the node from which the current generation was copied, until {@link #confirmCopy}. */
     OptionalInt findUnconfirmedSource() {
         return listSuffixes(getSourcePrefix(generation)).findFirst();
+    }
+
+    /** Records durably that the operations after afterPosition may be from a sibling's history; see {@link CopyConfirmation}. */
+    void markFetchedInput(long afterPosition) {
+        deleteMarkers(getFetchPrefix(generation));
+        disk.open(root + "/" + getFetchPrefix(generation) + afterPosition).close();
+        disk.syncDirectory(root);
+    }
+
+    /** Returns the argument of {@link #markFetchedInput}, until {@link #confirmCopy}. */
+    OptionalLong findFetchedInput() {
+        String prefix = getFetchPrefix(generation);
+        return disk.list(root).stream()
+                .filter(name -> name.startsWith(prefix))
+                .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+                .min();
     }
 
     void confirmCopy() {
@@ -130,6 +155,7 @@ public final class ReplicaDirectory {
         generation = adopted.number();
         try {
             T replica = openReplica.get();
+            deleteIfPresent(getReplacedPath(generation));
             for (int later = previous; later > generation; later--) {
                 // The marker goes first, so that no start opens a generation that is partly deleted.
                 deleteMarker(later);
@@ -163,6 +189,10 @@ public final class ReplicaDirectory {
                 .forEach(disk::syncDirectory);
         writeMarker();
         hasEarlierGeneration = !earlier.isEmpty();
+        if (hasEarlierGeneration) {
+            earlier.forEach(number -> disk.open(getReplacedPath(number)).close());
+            disk.syncDirectory(root);
+        }
         if (earlier.size() > 1) {
             int longest = findLongest(earlier).orElseThrow();
             earlier.stream().skip(1).filter(number -> number != longest).forEach(this::deleteGeneration);
@@ -190,18 +220,37 @@ public final class ReplicaDirectory {
     private void deleteMarker(int deleted) {
         disk.delete(root + "/" + MARKER_PREFIX + deleted);
         disk.syncDirectory(root);
+        deleteIfPresent(getReplacedPath(deleted));
+    }
+
+    private String getReplacedPath(int replacedGeneration) {
+        return root + "/" + REPLACED_PREFIX + replacedGeneration;
+    }
+
+    private void deleteIfPresent(String path) {
+        if (disk.exists(path)) {
+            disk.delete(path);
+            disk.syncDirectory(root);
+        }
     }
 
     private static String getSourcePrefix(int copiedGeneration) {
         return "unconfirmed-" + copiedGeneration + "-from-";
     }
 
+    private static String getFetchPrefix(int fetchingGeneration) {
+        return "unconfirmed-" + fetchingGeneration + "-after-";
+    }
+
     private void deleteSourceMarker(int copiedGeneration) {
-        String prefix = getSourcePrefix(copiedGeneration);
-        listSuffixes(prefix).forEach(sourceNode -> {
-            disk.delete(root + "/" + prefix + sourceNode);
-            disk.syncDirectory(root);
-        });
+        deleteMarkers(getFetchPrefix(copiedGeneration));
+        deleteMarkers(getSourcePrefix(copiedGeneration));
+    }
+
+    private void deleteMarkers(String prefix) {
+        disk.list(root).stream()
+                .filter(name -> name.startsWith(prefix))
+                .forEach(name -> deleteIfPresent(root + "/" + name));
     }
 
     private void deleteFiles(int deleted) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Polls a replica's siblings for their executed positions, during one catch-up. */
 public final class SiblingPositions {
     private static final long POLL_INTERVAL_NANOS = 100_000_000;
-    private static final long MAX_QUEUED_BYTES = 64 << 10;
+    static final long MAX_QUEUED_BYTES = 64 << 10;
 
     private static final class Sibling {
         long position;

@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.snapshot;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.CopyConfirmation;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.replica.recovery.SiblingPositions;
 import com.hexmoor.server.replica.recovery.SiblingStatus;
@@ -48,6 +49,7 @@ public final class SnapshotClient {
     private final int ledger;
     private final ReplicaDirectory directory;
     private final PeerLinks links;
+    private final CopyConfirmation confirmation;
     private final long minLagBytes;
     /** By node index, for the current catch-up. */
     private final Map<Integer, SiblingStatus> statuses = new TreeMap<>();
@@ -67,7 +69,13 @@ public final class SnapshotClient {
 
     private @Nullable SnapshotDownload download;
 
-    public SnapshotClient(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks links) {
+    public SnapshotClient(
+            NodeRuntime runtime,
+            int ledger,
+            ReplicaDirectory directory,
+            PeerLinks links,
+            CopyConfirmation confirmation) {
+        this.confirmation = confirmation;
         this.runtime = runtime;
         this.ledger = ledger;
         this.directory = directory;
@@ -116,7 +124,8 @@ public final class SnapshotClient {
             download.addSource(source);
         } else if (isUsable
                 && runtime.getNanoTime() >= exclusionEndNanos.getOrDefault(link.getPeer(), 0L)
-                && (isCatchUpStalled || !isBehindLoneSurvivor(source.manifest, historyBytes))
+                && (isCatchUpStalled
+                        || !(isBehindLoneSurvivor(source.manifest, historyBytes) || isDisputed(source.manifest)))
                 && isCopyFaster(source.manifest, catchUp.getPosition(), historyBytes)) {
             primaryNode = link.getPeer();
             startDownload(source.manifest, source, catchUp);
@@ -257,12 +266,21 @@ public final class SnapshotClient {
                         < 2;
     }
 
+    /** A sibling that has stopped at a conflicting outcome has no hash to compare, and would contradict the next copy too. */
+    private boolean isDisputed(SnapshotManifest manifest) {
+        return confirmation.wasSnapshotContradicted()
+                && statuses.values().stream()
+                                .filter(status -> !status.isUnconfirmed()
+                                        && status.report().executedPosition() >= manifest.checkpointPosition())
+                                .count()
+                        < 2;
+    }
+
     /** A copy of a diverged replica has its accounts, whereas executing the history recomputes them. */
     private boolean hasDisagreement() {
-        List<ReplicaReport.Hash> hashes = statuses.values().stream()
+        return ReplicaReport.hasContradiction(statuses.values().stream()
                 .flatMap(status -> status.report().hashes().stream())
-                .toList();
-        return hashes.stream().anyMatch(first -> hashes.stream().anyMatch(first::contradicts));
+                .toList());
     }
 
     private ByteWriter startMessage(int type) {

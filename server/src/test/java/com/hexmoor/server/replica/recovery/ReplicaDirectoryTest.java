@@ -48,6 +48,31 @@ class ReplicaDirectoryTest {
         }
     }
 
+    @Test
+    void lostMarkerOfTheNewerGenerationDeletesNoFiles() {
+        writeHistory(100);
+        directory.startGeneration();
+        writeHistory(900);
+        harness.getDisk().loseFile("ledgers/USD/generation-2");
+
+        var restarted = new ReplicaDirectory(harness.getDisk(), "USD");
+        assertThat(restarted.findFallback(0)).map(Generation::number).contains(2);
+        assertThat(restarted.getCurrentGeneration().number()).isEqualTo(3);
+        assertThat(restarted.hasLostMarker()).isTrue();
+    }
+
+    @Test
+    void startOpensTheGenerationThatARebuildHasReturnedTo() {
+        writeHistory(100);
+        directory.startGeneration();
+        directory.adoptGeneration(directory.findFallback(0).orElseThrow(), () -> true);
+        harness.restartAfterPowerLoss();
+
+        var restarted = new ReplicaDirectory(harness.getDisk(), "USD");
+        assertThat(restarted.getCurrentGeneration().number()).isEqualTo(1);
+        assertThat(restarted.hasLostMarker()).isFalse();
+    }
+
     private void writeHistory(long endPosition) {
         var history = new History(harness.getRuntime(), directory.getDirectory(ReplicaPart.HISTORY), 0);
         history.appendMark(new LogCursor(endPosition, 0));
