@@ -9,7 +9,12 @@ otherwise it reports the cause, and `ledger move` cancels the move. Stopping the
 because the node's other ledgers would then refuse openings.
 
 **Cost and limits.** One more round trip at the start of a move, which now needs an answer from some sibling. A sibling of the
-previous release sends no count; the source then stays if the target exceeds its budget, but the target is not protected. A
-reservation does not survive the target's restart.
+previous release sends no count; the source then stays if the target exceeds its budget, but the target is not protected. The upgrade steps therefore
+allow no layout change.
 
-**Test.** `LayoutHeapTest.moveOfALargeLedgerKeepsTheAccountBudget`.
+**The first fix missed** a target that starts with files of the ledger, which skipped the reservation; a model found that by reading. Requiring one was not enough: the test still
+reached 150% of the budget, because the node had admitted the replica under its stored layout, in which it was no target. The first guess, that it
+reserved before its other ledger had loaded, was wrong there but possible. A target now handles both, and reports what it waits for. A target with files
+continues after 3 s without any sibling's answer, because it may be the last copy.
+
+**Tests.** `LayoutHeapTest.moveOfALargeLedgerKeepsTheAccountBudget`, `targetWithStaleFilesKeepsTheAccountBudget` and `targetReportsThatNoSiblingAnswers`.

@@ -12,6 +12,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.RestoredState;
@@ -223,6 +224,11 @@ public final class RestoreCommand implements Callable<Integer> {
             long timeMillis =
                     backup.copyImages(target, RECORD_PIECE_BYTES, getAbsoluteSourceUrl(), oldId, this::acceptLostIds);
             printProgress("the last restored operation has the time " + Instant.ofEpochMilli(timeMillis));
+            if (hostsFile != null
+                    || overrides.containsKey("heap_mebibytes")
+                    || overrides.containsKey("id_memory_percent")) {
+                checkHeaps(cluster, target);
+            }
             return cluster;
         });
         command.commandLine().getOut().println("restored at position " + position);
@@ -231,6 +237,27 @@ public final class RestoreCommand implements Callable<Integer> {
                 + (isLocal
                         ? "; start it with hexmoor cluster start"
                         : "; give each host cluster.toml, ca.pem and its own keys/ID.pem"));
+    }
+
+    /** Throws if a node's accounts do not fit heap_mebibytes. Without that setting, only each machine knows its heap. */
+    private static void checkHeaps(ClusterConfig cluster, Archive target) {
+        long heapMebibytes = cluster.settings().getLong("heap_mebibytes", 0);
+        if (heapMebibytes == 0) {
+            return;
+        }
+        List<Long> accountCounts =
+                mapConcurrently(cluster.ledgers(), code -> ClusterBackup.countRestoredAccounts(target, code));
+        for (NodeConfig node : cluster.nodes()) {
+            long accountCount =
+                    node.ledgers().stream().mapToLong(accountCounts::get).sum();
+            long minMebibytes = HeapBudget.computeMinHeapMebibytes(
+                    accountCount, node.ledgers().size(), cluster.settings());
+            if (heapMebibytes < minMebibytes) {
+                throw new IllegalArgumentException("the " + accountCount + " accounts of node " + node.id()
+                        + " need a heap of at least " + minMebibytes + " MiB, but heap_mebibytes is " + heapMebibytes
+                        + "; raise it with --set, or add ledger nodes");
+            }
+        }
     }
 
     private void reportLoss(ClusterBackup backup) {

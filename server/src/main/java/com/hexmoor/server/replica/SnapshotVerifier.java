@@ -5,6 +5,7 @@ import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.CheckpointReader;
 import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.history.HistoryVerifier;
@@ -51,10 +52,29 @@ public final class SnapshotVerifier {
         return readMetadata(location, owner, manifest, openFile).idManifest();
     }
 
+    /** Visits each account in the snapshot's checkpoint at least once. The other parameters are those of {@link #verifySnapshot}. */
+    public static void visitAccounts(
+            String location,
+            FileOwner owner,
+            SnapshotManifest manifest,
+            Function<FileEntry, DiskFile> openFile,
+            AccountVisitor visitor) {
+        readCheckpoint(location, owner, manifest, openFile, visitor);
+    }
+
     private static Checkpointer.Metadata readMetadata(
             String location, FileOwner owner, SnapshotManifest manifest, Function<FileEntry, DiskFile> openFile) {
+        return readCheckpoint(location, owner, manifest, openFile, (_, _, _, _) -> {});
+    }
+
+    private static Checkpointer.Metadata readCheckpoint(
+            String location,
+            FileOwner owner,
+            SnapshotManifest manifest,
+            Function<FileEntry, DiskFile> openFile,
+            AccountVisitor visitor) {
         Map<String, FileEntry> checkpoints = selectFiles(manifest, ReplicaPart.CHECKPOINTS);
-        return Checkpointer.Metadata.decode(new CheckpointReader(owner, (_, _, _, _) -> {})
+        return Checkpointer.Metadata.decode(new CheckpointReader(owner, visitor)
                 .readChain(
                         location,
                         List.copyOf(checkpoints.keySet()),

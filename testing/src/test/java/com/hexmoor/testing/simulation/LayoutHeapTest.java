@@ -58,6 +58,39 @@ class LayoutHeapTest {
         assertThat(target.getStatus().replicas()).hasSize(2);
     }
 
+    @Test
+    void targetWithStaleFilesKeepsTheAccountBudget() {
+        changeLayout(layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"));
+        openAccounts("EUR", target, 0.7);
+        cluster.context.getScheduler().runFor(60 * SECOND);
+        target.crash();
+        changeLayout(layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-eur-0", "ledger-usd-0"));
+        openAccounts("USD", cluster.getMachine("ledger-usd-0"), 0.7);
+        operator.changeLayout(
+                layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.context.getScheduler().runFor(3 * SECOND);
+
+        target.start(NodeFactory::createNode);
+        cluster.context.getScheduler().runFor(60 * SECOND);
+
+        assertThat(target.getRunningProcess().sumMetric(ACCOUNT_RATIO))
+                .as(ACCOUNT_PROMISE)
+                .isLessThanOrEqualTo(1);
+        assertThat(target.getStatus().problems())
+                .anyMatch(problem -> problem.startsWith("USD does not fit in the heap"));
+    }
+
+    @Test
+    void targetReportsThatNoSiblingAnswers() {
+        cluster.context.findMachines(node -> node.ledgers().contains(0)).forEach(SimulatedMachine::crash);
+        operator.changeLayout(
+                layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.context.getScheduler().runFor(10 * SECOND);
+
+        assertThat(target.getStatus().problems())
+                .anyMatch(problem -> problem.startsWith("USD waits for another replica"));
+    }
+
     private void addLedgers() {
         for (String code : List.of("CHF", "GBP", "JPY", "SEK", "NOK", "DKK")) {
             changeLayout(layout -> LayoutChanges.addLedger(layout, code, List.of()));

@@ -3,6 +3,8 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.Main;
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.simulation.ExpectedFailure;
@@ -16,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +177,28 @@ class RestoreCommandTest {
         Files.delete(getOldPath(key));
 
         assertThat(runRestore(1, "old", "first")).contains("--accept-data-loss");
+    }
+
+    @Test
+    void heapThatIsTooSmallForTheAccountsIsRefused() throws IOException {
+        var cluster = new StartedCluster(Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "4096"));
+        RestoredBackupTest.commitOperations(
+                cluster.context,
+                cluster.workload,
+                LongStream.range(4_000_000, 4_007_000)
+                        .<LedgerOperation>mapToObj(account -> new AccountOpening("USD", account, 0, 0))
+                        .toList());
+        cluster.context.getScheduler().runFor(TimeUnit.MINUTES.toNanos(1));
+        for (Map.Entry<String, byte[]> object :
+                cluster.context.getCluster().getArchive().getObjects().entrySet()) {
+            Path file = directory.resolve("large/" + OLD_ID + "/" + object.getKey());
+            Files.createDirectories(file.getParent());
+            Files.write(file, object.getValue());
+        }
+
+        assertThat(runRestore(1, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=16"))
+                .contains("need a heap of at least 32 MiB");
+        runRestore(0, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=32");
     }
 
     private Path getOldPath(String key) {

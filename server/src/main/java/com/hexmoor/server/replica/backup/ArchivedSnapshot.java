@@ -10,6 +10,7 @@ import com.hexmoor.server.replica.snapshot.SnapshotManifest.FileEntry;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.FileOwner;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -120,6 +121,10 @@ record ArchivedSnapshot(Archive archive, String directory) {
                         .findFirst()
                         .orElseThrow(() -> new CorruptDataException("snapshot=" + directory + " lacks file=" + name))),
                 openObject);
+    }
+
+    void visitAccounts(SnapshotManifest manifest, AccountVisitor visitor) {
+        SnapshotVerifier.visitAccounts(directory, getOwner(), manifest, this::openFile, visitor);
     }
 
     void delete() {

@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.RestoredState;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.ArrayList;
@@ -145,6 +146,11 @@ public final class ClusterBackup {
                     .ifPresent(keys::add);
         }
         return keys;
+    }
+
+    /** Returns the number of accounts with which a ledger of the restored cluster starts. It follows {@link #copyImages}. */
+    public static long countRestoredAccounts(Archive target, String ledgerCode) {
+        return ChecksummedObjects.retryIfDamaged(new RestoreImage(target, ledgerCode)::countAccounts);
     }
 
     /** Returns the last position through which the archive has every operation, with its outcome, ledgers and principal. */

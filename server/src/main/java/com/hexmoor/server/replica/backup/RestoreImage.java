@@ -2,6 +2,10 @@ package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.OperationCodec;
+import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -12,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +37,36 @@ record RestoreImage(Archive archive, String ledgerCode) {
 
     ArchivedSnapshot getSnapshot() {
         return new ArchivedSnapshot(archive, getDirectory("snapshot"));
+    }
+
+    /** Returns the number of accounts at the restored position. It reads the checkpoint and all records. */
+    long countAccounts() {
+        // A hash set would be slow for account numbers that were chosen to collide.
+        LongStream.Builder numbers = LongStream.builder();
+        SnapshotManifest manifest = getSnapshot().readManifest();
+        if (manifest != null) {
+            getSnapshot().visitAccounts(manifest, (number, _, _, _) -> numbers.add(number));
+        }
+        var record = new HistoryRecord();
+        var operation = new Operation();
+        long endPosition = findEndPosition();
+        for (long position = manifest == null ? 0 : manifest.decidedPosition();
+                position < endPosition;
+                position = record.position) {
+            byte[] records = readPiece(position).records().getArray();
+            for (int offset = 0; offset < records.length; ) {
+                offset = record.parse(records, offset);
+                if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
+                    ByteReader in = new ByteReader().wrap(records, record.payloadOffset, record.payloadLength);
+                    in.readVarint();
+                    OperationCodec.decode(in, operation);
+                    if (operation.type == Operation.OPEN_ACCOUNT) {
+                        numbers.add(operation.account);
+                    }
+                }
+            }
+        }
+        return numbers.build().sorted().distinct().count();
     }
 
     /** Stores the records after afterPosition, which end with a mark at endPosition. */

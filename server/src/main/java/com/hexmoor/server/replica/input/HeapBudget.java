@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.input;
 
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.server.config.LedgerPlacement;
+import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.List;
@@ -49,16 +50,14 @@ public final class HeapBudget {
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
-        idPercent = runtime.getCluster().settings().getInt("id_memory_percent", 33);
+        idPercent = getIdPercent(runtime.getCluster().settings());
         updateShares();
     }
 
     /** Divides the heap among the ledgers that the node hosts now. */
     public void updateShares() {
-        long baseBytes =
-                BASE_BYTES + REPLICA_BASE_BYTES * runtime.getSelf().ledgers().size();
-        usableBytes = Math.max(
-                MIN_USABLE_BYTES, runtime.getMemoryBytes() - Math.min(baseBytes, runtime.getMemoryBytes() * 3 / 4));
+        usableBytes = computeUsableBytes(
+                runtime.getMemoryBytes(), runtime.getSelf().ledgers().size());
         maxGraphBytes = Math.max(MIN_GRAPH_BYTES, getNodeBytes(GRAPH_PERCENT));
         List<Integer> hosted = runtime.getSelf().ledgers();
         shares.keySet().removeIf(ledger -> !hosted.contains(ledger));
@@ -76,7 +75,30 @@ public final class HeapBudget {
     }
 
     private long getAccountCapacity() {
-        return getNodeBytes(Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent)) / ACCOUNT_BYTES;
+        return computeAccountCapacity(usableBytes, idPercent);
+    }
+
+    /** Returns the smallest heap, in steps of 16 MiB, for a node with accountCount accounts in ledgerCount ledgers. */
+    public static long computeMinHeapMebibytes(long accountCount, int ledgerCount, Settings settings) {
+        long mebibytes = 16;
+        while (computeAccountCapacity(computeUsableBytes(mebibytes << 20, ledgerCount), getIdPercent(settings))
+                < accountCount) {
+            mebibytes += 16;
+        }
+        return mebibytes;
+    }
+
+    private static long computeAccountCapacity(long usableBytes, int idPercent) {
+        return usableBytes * Math.max(MIN_ACCOUNT_PERCENT, IDS_AND_ACCOUNTS_PERCENT - idPercent) / 100 / ACCOUNT_BYTES;
+    }
+
+    private static long computeUsableBytes(long heapBytes, int ledgerCount) {
+        long baseBytes = BASE_BYTES + REPLICA_BASE_BYTES * ledgerCount;
+        return Math.max(MIN_USABLE_BYTES, heapBytes - Math.min(baseBytes, heapBytes * 3 / 4));
+    }
+
+    private static int getIdPercent(Settings settings) {
+        return settings.getInt("id_memory_percent", 33);
     }
 
     /** Splits the heap half by the ledgers' expected loads and half evenly, in case that expectation is wrong. */
@@ -115,6 +137,7 @@ public final class HeapBudget {
         private volatile int waitingReadCount;
         private volatile boolean isStalled;
         private volatile long accountCount;
+        private boolean isLoaded;
 
         private Share(double fraction) {
             this.fraction = fraction;
@@ -218,6 +241,16 @@ public final class HeapBudget {
         public long getMaxAccountCount() {
             return Math.max(
                     0, getAccountCapacity() - sumShares(Share::getChargedAccountCount) + getChargedAccountCount());
+        }
+
+        /** Records that the replica has loaded the accounts in its files. */
+        public void markLoaded() {
+            isLoaded = true;
+        }
+
+        /** Returns whether the accounts of all of the node's replicas are counted. */
+        public boolean isNodeLoaded() {
+            return sumShares(share -> share.isLoaded ? 0 : 1) == 0;
         }
 
         /** Reserves the heap for a total of count accounts, and returns false if they do not fit. */

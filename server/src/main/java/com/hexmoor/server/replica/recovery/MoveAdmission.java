@@ -11,6 +11,9 @@ public final class MoveAdmission {
     public static final String REFUSAL = " does not fit in the heap: ";
 
     private static final long POLL_INTERVAL_NANOS = 1_000_000_000;
+    /** After this many polls without an answer, a target that has executed input continues, as it may be the last copy. */
+    private static final int MAX_UNANSWERED_POLL_COUNT = 3;
+
     private static final long UNKNOWN = -1;
 
     private final NodeRuntime runtime;
@@ -23,6 +26,7 @@ public final class MoveAdmission {
     private long accountCount = UNKNOWN;
 
     private long nextPollNanos;
+    private long pollCount;
 
     public MoveAdmission(NodeRuntime runtime, int ledger, HeapBudget.Share memory, PeerLinks peers) {
         this.runtime = runtime;
@@ -31,13 +35,20 @@ public final class MoveAdmission {
         this.peers = peers;
     }
 
-    /** Returns whether the replica may take input. One that has executed any was admitted before a restart. */
+    /** Returns whether the replica may take input. Its files are no reservation, because they may have only some of the accounts. */
     public boolean pollAdmission(long nowNanos, long executedPosition) {
-        isAdmitted = isAdmitted
-                || executedPosition > 0
-                || !runtime.getCluster().layout().isMoveTarget(runtime.getSelf().index(), ledger);
+        memory.markLoaded();
+        if (!runtime.getCluster().layout().isMoveTarget(runtime.getSelf().index(), ledger)) {
+            // A node that starts with an old layout can still become a target.
+            isAdmitted = false;
+            accountCount = UNKNOWN;
+            pollCount = 0;
+            return true;
+        }
+        isAdmitted |= executedPosition > 0 && accountCount == UNKNOWN && pollCount > MAX_UNANSWERED_POLL_COUNT;
         if (!isAdmitted && nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+            pollCount++;
             // No sibling may be ready, and the move may be the repair.
             if (accountCount != UNKNOWN) {
                 reserveAccounts();
@@ -49,20 +60,29 @@ public final class MoveAdmission {
 
     public void onSiblingStatus(SiblingStatus status) {
         accountCount = Math.max(accountCount, status.accountCount());
-        if (!isAdmitted && status.isReady()) {
+        if (!isAdmitted && pollCount > 0 && status.isReady()) {
             reserveAccounts();
         }
     }
 
     public @Nullable String getProblem() {
-        return isAdmitted || !isRefused
-                ? null
-                : runtime.getCluster().ledgers().get(ledger) + REFUSAL + "it has " + accountCount
-                        + " accounts, and the node has memory for " + memory.getMaxAccountCount();
+        if (isAdmitted || pollCount == 0) {
+            return null;
+        }
+        String code = runtime.getCluster().ledgers().get(ledger);
+        return isRefused
+                ? code + REFUSAL + "it has " + accountCount + " accounts, and the node has memory for "
+                        + memory.getMaxAccountCount()
+                : code
+                        + (accountCount == UNKNOWN
+                                ? " waits for another replica to report its number of accounts"
+                                : " waits to reserve heap until the node's other ledgers have loaded");
     }
 
     private void reserveAccounts() {
-        isAdmitted = memory.tryReserveAccounts(accountCount);
-        isRefused = !isAdmitted;
+        if (memory.isNodeLoaded()) {
+            isAdmitted = memory.tryReserveAccounts(accountCount);
+            isRefused = !isAdmitted;
+        }
     }
 }
