@@ -77,6 +77,8 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     private final Consumer<Throwable> onFatalError;
     private final DataDirectory disk;
     private final @Nullable Archive archive;
+    private final Map<String, Archive> archivesByUrl = new ConcurrentHashMap<>();
+    private final Path clusterDirectory;
     private final WorkerPool workers;
     private final int ioThreadCount;
     private final Transport transport;
@@ -122,6 +124,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
                         hostsReplicas ? (coreCount >= 4 ? 1 : 0) : Math.min(coreCount / 2, MAX_IO_THREADS));
         disk = new DataDirectory(dataDirectory, cluster.clusterId(), self.id(), onFatalError);
         archive = Archives.openConfigured(cluster, files.directory());
+        clusterDirectory = files.directory();
         membership = new Membership(this, disk, cluster, self.id(), this::onClusterChanged);
         transport = new Transport(files, cluster, self, ioThreadCount, log, onFatalError);
         transport.setCluster(membership.getCluster());
@@ -362,6 +365,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public @Nullable Archive getArchive() {
         return archive;
+    }
+
+    @Override
+    public Archive openArchive(String url) {
+        return archivesByUrl.computeIfAbsent(url, _ -> Archives.openStore(url, cluster.clusterId(), clusterDirectory));
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.hexmoor.server.raft;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.SyncTimer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class LogWriter {
     private static final long PREALLOCATION_DELAY_NANOS = 500_000_000;
 
     private final LogFiles files;
+    final SyncTimer syncTimer = new SyncTimer();
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue preallocationQueue;
     private final int segmentBytes;
@@ -184,6 +186,7 @@ final class LogWriter {
         long groupEndBytes = appendedBytes;
         indexInFlight = appendedIndex;
         isWriting = true;
+        syncTimer.onSyncStarted(nowNanos);
         writeQueue.compute(
                 () -> {
                     operations.forEach(Runnable::run);
@@ -192,6 +195,7 @@ final class LogWriter {
                 },
                 measuredFreeBytes -> {
                     isWriting = false;
+                    syncTimer.onSyncCompleted();
                     groupCount += operations.isEmpty() ? 0 : 1;
                     durableIndex = indexInFlight;
                     durableBytes = groupEndBytes;

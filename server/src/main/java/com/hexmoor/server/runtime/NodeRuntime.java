@@ -72,6 +72,11 @@ public interface NodeRuntime {
         return null;
     }
 
+    /** Returns this cluster's objects in the store at url, without contacting it. Thread-safe. */
+    default Archive openArchive(String url) {
+        throw new UnsupportedOperationException("this runtime has no archive");
+    }
+
     /** Creates a queue of tasks that run off the node thread, one at a time and in order. */
     BackgroundQueue createBackgroundQueue(String name);
 

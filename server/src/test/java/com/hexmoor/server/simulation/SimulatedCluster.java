@@ -22,6 +22,7 @@ public final class SimulatedCluster {
     private final SimulatedArchive archive;
     private @Nullable Archive restoredArchive;
     private final Map<Integer, Archive> nodeArchives = new HashMap<>();
+    private final Map<String, Archive> storesByUrl = new HashMap<>();
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private List<SimulatedMachine> activeMachines;
     private Consumer<SimulatedMachine> machineListener = _ -> {};
@@ -57,6 +58,15 @@ public final class SimulatedCluster {
     /** Gives one node another view of the archive, from its next start. */
     public void setNodeArchive(int nodeIndex, Archive view) {
         nodeArchives.put(nodeIndex, view);
+    }
+
+    /** Makes store the archive of the nodes whose archive_url is url. */
+    public void addStore(String url, Archive store) {
+        storesByUrl.put(url, store);
+    }
+
+    Archive openArchive(int nodeIndex, String url) {
+        return storesByUrl.getOrDefault(url, getNodeArchive(nodeIndex));
     }
 
     Archive getNodeArchive(int nodeIndex) {

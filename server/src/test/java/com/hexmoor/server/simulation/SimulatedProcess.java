@@ -150,9 +150,13 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
 
     @Override
     public @Nullable Archive getArchive() {
-        return getCluster().settings().getString("archive_url", "").isEmpty()
-                ? null
-                : cluster.getNodeArchive(getSelf().index());
+        String url = getCluster().settings().getString("archive_url", "");
+        return url.isEmpty() ? null : openArchive(url);
+    }
+
+    @Override
+    public Archive openArchive(String url) {
+        return cluster.openArchive(getSelf().index(), url);
     }
 
     @Override

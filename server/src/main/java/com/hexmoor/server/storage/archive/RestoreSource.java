@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -89,9 +90,14 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
 
     /** Lazily lists the inherited objects in source. */
     public Stream<String> listKeys(Archive source) {
+        return listMissingKeys(source, null);
+    }
+
+    /** Like {@link #listKeys}, without the objects that target has. */
+    public Stream<String> listMissingKeys(Archive source, @Nullable Archive target) {
         return ledgers.stream()
                 .flatMap(ledger -> DIRECTORY_NAMES.stream().map(name -> getDirectory(ledger, name)))
-                .flatMap(directory -> listTree(source, directory))
+                .flatMap(directory -> listTree(source, directory, target))
                 .filter(this::isInherited);
     }
 
@@ -128,16 +134,21 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     /** Records in target that every object of {@link #listKeys} is copied, and throws instead if it lacks a segment. */
     public void completeCopy(Archive target) {
         for (LedgerExtent ledger : ledgers) {
-            String directory = getDirectory(ledger, "history");
-            long copiedCount = listTree(target, directory)
-                    .filter(key -> key.endsWith(".segment") && isInherited(key))
-                    .count();
-            if (copiedCount < ledger.segmentCount) {
+            long missingCount = countMissingSegments(target, ledger);
+            if (missingCount > 0) {
                 throw new IllegalArgumentException("the archive %s lacks %d of the first %d segments in %s"
-                        .formatted(url, ledger.segmentCount - copiedCount, ledger.segmentCount, directory));
+                        .formatted(url, missingCount, ledger.segmentCount, getDirectory(ledger, "history")));
             }
         }
         new RestoreSource(url, clusterId, position, ledgers, true).write(target);
+    }
+
+    /** Returns how many of the inherited segments of ledger are not in target. */
+    public long countMissingSegments(Archive target, LedgerExtent ledger) {
+        return ledger.segmentCount
+                - listTree(target, getDirectory(ledger, "history"), null)
+                        .filter(key -> key.endsWith(".segment") && isInherited(key))
+                        .count();
     }
 
     /** Returns false if no restored cluster inherits the object or the directory at path. */
@@ -173,9 +184,13 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
         return "ledgers/" + ledger.code + "/" + name + "/";
     }
 
-    private static Stream<String> listTree(Archive archive, String directory) {
+    private static Stream<String> listTree(Archive archive, String directory, @Nullable Archive excluded) {
+        Set<String> excludedNames =
+                excluded == null ? Set.of() : Set.copyOf(excluded.list(directory, "", Integer.MAX_VALUE));
         return archive.list(directory, "", Integer.MAX_VALUE).stream()
-                .flatMap(
-                        name -> name.endsWith("/") ? listTree(archive, directory + name) : Stream.of(directory + name));
+                .filter(name -> name.endsWith("/") || !excludedNames.contains(name))
+                .flatMap(name -> name.endsWith("/")
+                        ? listTree(archive, directory + name, excluded)
+                        : Stream.of(directory + name));
     }
 }

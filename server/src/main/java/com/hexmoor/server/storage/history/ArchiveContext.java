@@ -31,6 +31,9 @@ final class ArchiveContext {
     long failureCount;
     long damagedObjectCount;
 
+    /** Whether an object that the archive lacks may still arrive from a previous store. */
+    boolean isCopyPending;
+
     private long nextLogNanos;
 
     ArchiveContext(NodeRuntime runtime, int ledger, History history, ArchivedHistory archive) {
@@ -68,6 +71,9 @@ final class ArchiveContext {
 
     /** Reports an object of which this replica has no copy. */
     void reportDamagedObject(String key) {
+        if (isCopyPending) {
+            return;
+        }
         damagedObjectCount++;
         runtime.log(Level.ERROR, "archive_object_damaged", "key", key);
     }

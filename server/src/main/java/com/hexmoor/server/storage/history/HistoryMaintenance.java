@@ -5,7 +5,10 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.ArchivedIdFiles;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The background jobs of one replica's history: scrub and repair, and with an archive, upload, deletion and backfill. */
@@ -29,6 +32,7 @@ public final class HistoryMaintenance {
     private final SegmentRepair repair;
     private final @Nullable ArchiveJobs archiveJobs;
     private final @Nullable Backfill backfill;
+    private final @Nullable PreviousStoreCopier copier;
 
     /** idFiles is null without an archive. */
     public HistoryMaintenance(
@@ -52,10 +56,12 @@ public final class HistoryMaintenance {
         if (archive == null) {
             archiveJobs = null;
             backfill = null;
+            copier = null;
         } else {
             var context = new ArchiveContext(runtime, ledger, history, archive);
             archiveJobs = startArchiveJobs(context, ledger, summaryBuilder);
             backfill = idFiles == null ? null : new Backfill(context, volume, archiveJobs.deleter, fetcher, idFiles);
+            copier = idFiles == null ? null : new PreviousStoreCopier(context, idFiles, volume.scrubQueue);
         }
         if (backfill != null) {
             registerMetric(
@@ -82,7 +88,17 @@ public final class HistoryMaintenance {
         if (backfill != null) {
             deadline = Math.min(deadline, backfill.doWork(nowNanos));
         }
+        if (copier != null) {
+            deadline = Math.min(deadline, copier.doWork(nowNanos));
+        }
         return Math.min(deadline, fetcher.doWork(nowNanos));
+    }
+
+    /** Adds the problems that do not keep the replica from serving. */
+    public void addProblems(List<String> problems, long nowNanos) {
+        Stream.of(history.tail.syncTimer.getProblem(nowNanos), copier == null ? null : copier.getProblem())
+                .filter(Objects::nonNull)
+                .forEach(problem -> problems.add(ledgerCode + " " + problem));
     }
 
     /** Returns whether the replica lacks archived files that its siblings had on disk at its last snapshot. */

@@ -6,6 +6,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.SettingConflictException;
+import com.hexmoor.server.storage.SyncTimer;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,7 @@ final class HistoryTail {
     /** The blocks of one write take at most a fifth of the memory for held blocks. */
     private final int blocksPerWrite;
 
+    final SyncTimer syncTimer = new SyncTimer();
     private final BackgroundQueue writeQueue;
     private final BackgroundQueue syncQueue;
 
@@ -215,6 +217,7 @@ final class HistoryTail {
         List<Runnable> callbacks = syncCallbacks;
         syncCallbacks = new ArrayList<>();
         isSyncing = true;
+        syncTimer.onSyncStarted(runtime.getNanoTime());
         isDirty = false;
         nextSyncNanos = runtime.getNanoTime() + SYNC_INTERVAL_NANOS;
         blocks.takeWritableBlocks(mark.position(), writableBlocks);
@@ -246,6 +249,7 @@ final class HistoryTail {
             durable = progress;
             callbacks.forEach(Runnable::run);
             isSyncing = false;
+            syncTimer.onSyncCompleted();
             if (!syncCallbacks.isEmpty()) {
                 startSync();
             }

@@ -1,0 +1,112 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.simulation.SimulatedArchive;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An operator copies the archive's objects to another store, and then changes archive_url in a rolling restart. */
+class ArchiveUrlChangeTest {
+    private static final String NEW_URL = "file:/new";
+
+    private final DamageCluster cluster = new DamageCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "500",
+            "history_local_bytes", "1",
+            "id_partition_positions", "128"));
+    private final SimulatedArchive oldStore = cluster.context.getCluster().getArchive();
+    private final SimulatedArchive newStore =
+            new SimulatedArchive(cluster.context.getScheduler().getRandom());
+    private long nextId = 1_000_000;
+
+    @BeforeEach
+    void commitTransfersAroundTheCopy() {
+        cluster.context.getCluster().addStore(NEW_URL, newStore);
+        commitTransfers(500);
+        copyObjects();
+        commitTransfers(1000);
+    }
+
+    @Test
+    void newStoreGetsTheObjectsThatWereArchivedAfterTheCopy() {
+        changeUrl(200);
+
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
+        assertThat(listProblemsAndWarnings()).isEmpty();
+        oldStore.getObjects().clear();
+        cluster.auditCluster();
+    }
+
+    @Test
+    void statusNamesAnUnavailablePreviousStoreAcrossRestarts() {
+        oldStore.setFailureProbability(1);
+        changeUrl(0);
+        changeUrl(0);
+
+        oldStore.setFailureProbability(0);
+        cluster.runFor(10);
+
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+    }
+
+    @Test
+    void movedStoreNeedsNoPreviousOne() {
+        copyObjects();
+        oldStore.setFailureProbability(1);
+
+        changeUrl(0);
+
+        assertThat(listProblemsAndWarnings()).isEmpty();
+    }
+
+    @Test
+    void objectsAfterTheReplicasPositionsAreNotCopied() {
+        String key = "ledgers/USD/history/00000000/0000000000000fff.segment";
+        oldStore.getObjects().put(key, new byte[100]);
+
+        changeUrl(0);
+
+        assertThat(newStore.getObjects().keySet()).doesNotContain(key);
+    }
+
+    private void changeUrl(int transfersPerRestart) {
+        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
+            cluster.restartMachine(machine, _ -> {});
+            cluster.waitUntilReady(machine);
+            commitTransfers(transfersPerRestart);
+        }
+        cluster.runFor(70);
+    }
+
+    private void copyObjects() {
+        oldStore.getObjects().forEach((key, content) -> newStore.getObjects().put(key, content.clone()));
+    }
+
+    private void commitTransfers(int transferCount) {
+        RestoredBackupTest.commitOperations(
+                cluster.context,
+                cluster.started.workload,
+                RestoredBackupTest.createTransfers(transferCount, () -> TransferId.of(nextId++)));
+    }
+
+    private List<String> listSealedKeys() {
+        return oldStore.getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/(history|ids)/.*\\.(segment|partition)"))
+                .toList();
+    }
+
+    private List<String> listProblemsAndWarnings() {
+        return cluster.context.getCluster().getMachines().stream()
+                .map(SimulatedMachine::getStatus)
+                .flatMap(status -> Stream.concat(status.problems().stream(), status.warnings().stream()))
+                .toList();
+    }
+}
