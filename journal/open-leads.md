@@ -9,7 +9,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
 | `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
-| A change of `archive_url` | Files that are archived and deleted locally between the copy and the restart may never reach the new store. |
 
 ## Possible crash or hang
 
@@ -17,8 +16,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | [Admission with a lost ledger](waiting-work-admission.md) | A pipeline of transfers that each spend the previous credit can pass the probe, and a chain from a stall's first 200 ms has no limit. Either could pause a node. |
 | `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. A check also waits if its account's undecided amounts sum to 2^63 or more. |
-| `MoveAdmission` | A move reserves no heap if the siblings run the previous release, or the target has stale files. If no sibling answers, it waits and reports no problem. |
-| Heap limits | `restore --hosts` does not check that the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
+| Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
