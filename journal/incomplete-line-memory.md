@@ -7,6 +7,7 @@
 **Cause.** The decoder kept the whole read buffer, of 64 KiB or more, for those five bytes. The JDK's TLS provider does the same for an incomplete record.
 
 **Fix.** `RemainderCompactor` copies what a decoder has left after each read. `HttpServerCodec` hides its decoder, so the connection uses a separate decoder and encoder.
+The 16 KiB that a connection may hold without a reservation could also fill a small heap, so the connection limit is now at most one for each 48 KiB of heap.
 
 **Cost.** One small copy for each read that ends inside a line, not timed.
 

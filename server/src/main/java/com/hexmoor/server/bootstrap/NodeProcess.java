@@ -136,7 +136,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     /** Binds all ports but that of {@link #acceptClients}, and then creates the node on its thread. */
     void start(Function<NodeRuntime, Node> nodeFactory) {
         ClientConnector connector = InProcessLink.createConnector(loop, this);
-        var tokens = new TokenChecker(transport, self, connector, control);
+        var tokens = new TokenChecker(transport, self, connector, membership::isTokenLeaseExpired, control);
         var controlServer = new ControlServer(transport, this::getStatus, tokens, membership::isTokenRevoked);
         transport.listenForNodes(purpose -> purpose == LinkPurpose.CONTROL ? controlServer : this);
         listenForClients(connector, new OperationsRoutes(transport, this::getStatus, metrics, tokens, control));
@@ -235,7 +235,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         }
     }
 
-    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off. */
+    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off, and keeps unreserved buffers to a third of the heap. */
     private int getMaxClientConnections() {
         long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? system.getMaxFileDescriptorCount()
@@ -243,7 +243,9 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         long availableCount = Math.max(
                 descriptorCount / 2,
                 descriptorCount - 512 - 4L * cluster.nodes().size());
-        return (int) Math.min(cluster.settings().getInt("max_client_connections", 16_384), availableCount);
+        long memoryCount = getMemoryBytes() / 3 / BufferBudget.UNRESERVED_BYTES;
+        return (int) Math.min(
+                cluster.settings().getInt("max_client_connections", 16_384), Math.min(availableCount, memoryCount));
     }
 
     /** Returns a future that completes when this node learns that it has been removed from the cluster. */

@@ -151,6 +151,11 @@ public final class GatewayNode implements Node {
     }
 
     @Override
+    public boolean isTokenLeaseExpired() {
+        return !tokenLease.isValid();
+    }
+
+    @Override
     public NodeStatus getStatus() {
         var problems = new ArrayList<String>();
         if (isShuttingDown) {

@@ -257,6 +257,11 @@ public final class Membership implements Node {
     }
 
     @Override
+    public boolean isTokenLeaseExpired() {
+        return getNode().isTokenLeaseExpired();
+    }
+
+    @Override
     public void shutDown(Runnable onStopped) {
         getNode().shutDown(onStopped);
     }

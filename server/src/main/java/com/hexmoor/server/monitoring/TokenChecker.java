@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -30,8 +31,14 @@ public final class TokenChecker {
         READS_LOG,
         /** The token is valid, but scoped or only for monitoring. */
         RESTRICTED,
+        /** The token is valid in the table of a gateway whose lease has expired. */
+        UNCONFIRMED,
         INVALID,
-        UNKNOWN
+        UNKNOWN;
+
+        boolean isConclusive() {
+            return this != UNCONFIRMED && this != UNKNOWN;
+        }
     }
 
     private static final int MAX_TOKEN_LENGTH = 1024;
@@ -41,6 +48,7 @@ public final class TokenChecker {
     private final Supplier<ClusterConfig> cluster;
     private final NodeConfig self;
     private final ClientConnector connector;
+    private final BooleanSupplier isLeaseExpired;
     private final Executor executor;
     private final BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest;
     private final VerdictCache verdicts = new VerdictCache();
@@ -48,8 +56,19 @@ public final class TokenChecker {
     /** The number, modulo the count of gateways, of the one that is asked first. */
     private volatile int firstGateway;
 
-    public TokenChecker(Transport transport, NodeConfig self, ClientConnector connector, ControlClient control) {
-        this(transport::getCluster, transport.getLoop().getEventLoop(), self, connector, control::sendRequest);
+    public TokenChecker(
+            Transport transport,
+            NodeConfig self,
+            ClientConnector connector,
+            BooleanSupplier isLeaseExpired,
+            ControlClient control) {
+        this(
+                transport::getCluster,
+                transport.getLoop().getEventLoop(),
+                self,
+                connector,
+                isLeaseExpired,
+                control::sendRequest);
     }
 
     TokenChecker(
@@ -57,11 +76,13 @@ public final class TokenChecker {
             Executor executor,
             NodeConfig self,
             ClientConnector connector,
+            BooleanSupplier isLeaseExpired,
             BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> sendRequest) {
         this.cluster = cluster;
         this.executor = executor;
         this.self = self;
         this.connector = connector;
+        this.isLeaseExpired = isLeaseExpired;
         this.sendRequest = sendRequest;
         firstGateway = self.index();
     }
@@ -71,9 +92,11 @@ public final class TokenChecker {
         if (token.length() > MAX_TOKEN_LENGTH) {
             return TokenVerdict.INVALID;
         }
-        TokenVerdict verdict = self.role() == Role.GATEWAY ? checkLocally(token).join() : askGateways(token);
-        if (verdict == TokenVerdict.UNKNOWN && isRevokedAtAnySequencer(token)) {
+        TokenVerdict verdict = askGateways(token, checkLocally(token).join());
+        if (!verdict.isConclusive() && isRevokedAtAnySequencer(token)) {
             verdict = TokenVerdict.INVALID;
+        } else if (verdict == TokenVerdict.UNCONFIRMED) {
+            verdict = TokenVerdict.RESTRICTED;
         }
         return verdicts.resolveVerdict(TokenSecrets.hashSecret(token), verdict, System.nanoTime());
     }
@@ -91,7 +114,8 @@ public final class TokenChecker {
                     Welcome welcome = Welcome.decode(frame);
                     boolean readsLog = welcome.role().includes(TokenRole.READ)
                             && welcome.scope().isEmpty();
-                    verdict.complete(readsLog ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED);
+                    TokenVerdict confirmed = readsLog ? TokenVerdict.READS_LOG : TokenVerdict.RESTRICTED;
+                    verdict.complete(isLeaseExpired.getAsBoolean() ? TokenVerdict.UNCONFIRMED : confirmed);
                 } else {
                     verdict.complete(
                             Reply.Failure.decodeBody(frame).code().isRetryable()
@@ -129,17 +153,25 @@ public final class TokenChecker {
                 .exceptionally(_ -> TokenVerdict.UNKNOWN);
     }
 
-    private TokenVerdict askGateways(String token) {
-        List<NodeConfig> gateways = cluster.get().findNodes(Role.GATEWAY);
+    /** Returns the first conclusive verdict, starting with localVerdict, or else UNCONFIRMED if any is. */
+    private TokenVerdict askGateways(String token, TokenVerdict localVerdict) {
+        if (localVerdict.isConclusive()) {
+            return localVerdict;
+        }
+        TokenVerdict fallback = localVerdict;
+        List<NodeConfig> gateways = cluster.get().findNodes(Role.GATEWAY).stream()
+                .filter(gateway -> gateway.index() != self.index())
+                .toList();
         int start = firstGateway;
         for (int attempt = 0; attempt < Math.min(gateways.size(), MAX_ASKED_GATEWAYS); attempt++) {
             NodeConfig gateway = gateways.get((start + attempt) % gateways.size());
             TokenVerdict verdict = askNode(gateway, token).join();
-            if (verdict != TokenVerdict.UNKNOWN) {
+            if (verdict.isConclusive()) {
                 return verdict;
             }
+            fallback = verdict == TokenVerdict.UNCONFIRMED ? verdict : fallback;
             firstGateway = (start + attempt + 1) % gateways.size();
         }
-        return TokenVerdict.UNKNOWN;
+        return fallback;
     }
 }

@@ -35,6 +35,11 @@ public interface Node {
         return false;
     }
 
+    /** Returns whether this is a gateway whose token table no sequencer has confirmed within the lease. */
+    default boolean isTokenLeaseExpired() {
+        return false;
+    }
+
     /** Starts a graceful stop; the node runs onStopped when the process may exit. */
     default void shutDown(Runnable onStopped) {
         onStopped.run();

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.monitoring.TokenChecker.TokenVerdict;
+import com.hexmoor.server.process.net.ClientConnector;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenCheckerTest {
     private static final int NO_NODE = -1;
@@ -31,6 +37,7 @@ class TokenCheckerTest {
                 Runnable::run,
                 cluster.nodes().getFirst(),
                 null,
+                () -> false,
                 (node, _) -> node == cluster.findNodes(Role.GATEWAY).getLast().index()
                         ? CompletableFuture.completedFuture(new ByteReader(
                                 new ByteWriter().writeString("INVALID").toByteArray()))
@@ -40,6 +47,35 @@ class TokenCheckerTest {
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.UNKNOWN);
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
         assertThat(checker.check("token")).isEqualTo(TokenVerdict.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INVALID,INVALID", "READS_LOG,READS_LOG", "UNCONFIRMED,RESTRICTED", "UNKNOWN,RESTRICTED"})
+    void gatewayWithAnExpiredLeaseDefersToAnother(String otherVerdict, TokenVerdict expected) {
+        cluster = createCluster(2);
+        List<NodeConfig> gateways = cluster.findNodes(Role.GATEWAY);
+        var welcome = new ByteWriter();
+        new Welcome(List.of("USD"), "member", TokenRole.READ, List.of()).encode(welcome);
+        ClientConnector connector = (_, listener) -> new ClientConnector.Connection() {
+            @Override
+            public void send(byte[] frame, int offset, int length) {
+                listener.onFrame(new ByteReader(welcome.toByteArray()));
+            }
+
+            @Override
+            public void close() {}
+        };
+        var checker = new TokenChecker(
+                () -> cluster,
+                Runnable::run,
+                gateways.getFirst(),
+                connector,
+                () -> true,
+                (node, _) -> CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
+                        .writeString(node == gateways.getLast().index() ? otherVerdict : "UNKNOWN")
+                        .toByteArray())));
+
+        assertThat(checker.check("token")).isEqualTo(expected);
     }
 
     @Test
@@ -80,6 +116,7 @@ class TokenCheckerTest {
                 Runnable::run,
                 cluster.nodes().getFirst(),
                 null,
+                () -> false,
                 (node, _) -> hasOutage.get() && node != reachableNode
                         ? CompletableFuture.failedFuture(new IOException("refused"))
                         : CompletableFuture.completedFuture(new ByteReader(new ByteWriter()
