@@ -1,12 +1,13 @@
 # Copies of a diverged replica outvoted the correct ones
 
 **Found by** a model's independent test of the operator's tools. A move copied a diverged replica while the others were paused. Each of those then lost a vote by one to two, and
-copied the wrong state. `status` printed "no problems". Models' reviews of the first fix found four more ways to the same end, each shown in the simulator:
+copied the wrong state. `status` printed "no problems". Models' reviews of the first fix found five more ways to the same end, each shown in the simulator:
 
 - Two copies of one source confirmed each other.
 - A copy of a copy was confirmed by the first source.
 - A record that was altered before a replica stored it reached a sibling that fetched the history.
 - A copy had a full vote on [conflicting outcomes](outcome-conflict-rebuild-loop.md).
+- A copy confirmed its source's common checkpoints, so past balances stayed wrong after both had been repaired.
 
 **Cause.** The votes counted nodes, although several nodes can hold the result of one execution, or of one receipt of the input.
 
@@ -20,7 +21,7 @@ during a tie. This also ends a tie between the only two running copies.
 
 | Option | Result |
 |---|---|
-| Exclude only the direct source from a confirmation | The first fix. It left the four cases above. |
+| Exclude only the direct source from a confirmation | The first fix. It left the five cases above. |
 | Require agreement before a copy | Not built. Under load two replicas have a comparable hash only once in 2^20 positions, and with one sibling down a replica would execute the whole history. |
 | Rebuild a replica whose fetched history is disputed, as a snapshot is | Not built. It would agree with whichever sibling it fetched from, and rebuild without end. |
 | Keep the log until two replicas' hashes agree | Not built. A ledger with a stalled transfer has no hashes, so a lost ledger would make healthy ones fill the log. |
@@ -28,11 +29,11 @@ during a tie. This also ends a tie between the only two running copies.
 
 **Cost.** A relay computes a CRC-32C of each ledger's part of each batch, on the path of every transfer, and keeps up to 20 KB for each ledger. A catch-up from a sibling syncs a directory twice. The link protocol is
 version 4; a sibling of an earlier version counts as confirmed. A correct snapshot rebuilds once more if a diverged sibling contradicts it before it is confirmed. A tie that a dependent vote used to decide, rightly or wrongly,
-can now last until an operator ends it.
+can now last until an operator ends it. A ledger with one confirmed replica and only snapshots of it archives no common checkpoints.
 
 **Measured.** After the first fix, with the tester's script and the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
 
-**Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`
+**Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `copyOfADivergedReplicaConfirmsNoCommonCheckpoint`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`
 and `confirmedCopyOutvotesItsSourceAfterALaterDivergence`; `ClusterStatusTest`.
 
 ## Why it stays open

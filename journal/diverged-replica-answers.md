@@ -16,14 +16,30 @@ The checksum takes 16 of the epoch's 36 bits, so a record is still 32 bytes. Aft
 
 **Tests.** `AccountTableTest` flips each of a record's 256 bits. `DivergedReplicaTest.flippedBitDecidesNoOutcome` and `flippedBitAnswersNoRead` run a cluster.
 
+## The total
+
+The record's checksum does not cover a wrong amount that is added properly, such as a flipped bit in an undecided leg or a leg that a defect applies twice. With that, a lone survivor committed an FX overdraft, and
+its siblings then [stopped at that transfer](outcome-conflict-rebuild-loop.md).
+
+**Fix.** A transfer's legs on a ledger add up to 0, so the balances with all undecided amounts equal the opening balances after every turn. The table and the queues keep running sums, and the replica compares them before it
+publishes or syncs. Its files therefore lack the error, and it loads them again. A lone survivor recovers by itself.
+
+A check only while nothing is undecided would have needed no sums in the queues, but would never run under load. A rebuild at each imbalance would stop every replica for good if the log itself
+had an unbalanced transfer, so one that recurs after the load is left to the hashes. Neither alternative was built.
+
+**Cost.** One addition for each leg, and two for each change of a queue, on the path of every transfer.
+
+**Tests.** `DivergedReplicaTest.divergedSurvivorCommitsNoOverdraft` and `ledgerResumesAfterAnotherHasStoredItsWrongOutcome`; `ConservationCheckTest`. The simulator fails a seed in which an undamaged replica finds an imbalance.
+The tests of voting now move an amount between two accounts, because they need a divergence that lasts.
+
 ## What remains
 
-A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums. That memory includes received input, the amounts and queues of undecided
-transfers, and recent ids. Checksums on those would lower the probability further, and were not built. They cannot close the gap, because a value can change before its checksum is computed.
+A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums and its total: an altered opening balance, a leg on another account, a wrong bound or a lost id.
+More checksums would lower the probability. They cannot close the gap, because a value can change before its checksum is computed.
 
 Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica, and a lone survivor finishes the sequenced transfers.
 Take two runs in which only one replica is reachable: in one it is correct, and in the other it has diverged consistently. No other node holds the ledger's accounts, so none can tell
 the runs apart. The answer must be accepted in the first, so it is accepted in the second. Waiting for a second copy only while one is live would narrow the window without closing it,
 and would give every transfer the latency of the second zone. It was not built either.
 
-The expected failures are `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer` and `DivergedReplicaTest.divergedSurvivorCommitsNoOverdraft`.
+The expected failures are `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.

@@ -19,10 +19,19 @@ A replica that stayed open would have to undo half of a plan and the records tha
 **Tests.** In `DivergedReplicaTest`: `replicasThatReceiveAWrongOutcomeOutvoteItsSender`, `oneReplicaThatReceivesAWrongOutcomeKeepsItsStateUntilTheThirdReturns`,
 `divergedReplicaThatReceivesTheRightOutcomeRebuilds` and `wrongOutcomeOnAnotherLedgerDestroysNoCorrectState`.
 
-## Still open: another ledger stores the wrong outcome
+## Why it stays open
+
+Another ledger can store the wrong outcome. The [check of the total](diverged-replica-answers.md#the-total) prevents that only for an error that changes the total.
 
 A ledger takes another's reads from one replica. It cannot require two, because a lone survivor or standby must finish the sequenced transfers
 ([the argument](diverged-replica-answers.md#what-remains)). In the measured run every USD copy therefore stopped at that transfer, with its files intact, and the ledger stayed unavailable.
 
-No continuation keeps the promises. A rejection changes an acknowledged outcome, and everything on other ledgers that followed from it. A commit puts an overdraft into the correct replicas,
-and may name an account that does not exist. Neither was built. `ledgerResumesAfterAnotherHasStoredItsWrongOutcome` is the expected failure.
+Every continuation gives a further wrong answer, so none was built:
+
+| Continuation | Breaks |
+|---|---|
+| All ledgers reject the transfer | An acknowledged outcome changes, and so does everything on other ledgers that followed from it. |
+| USD rejects it, and EUR keeps its commit | The transfer shows only some of its legs. |
+| USD commits it | The correct replicas no longer equal serial execution. The transfer may also name an account that does not exist. |
+
+`ledgerWithAConservedTotalResumesAfterItsWrongOutcome` is the expected failure.

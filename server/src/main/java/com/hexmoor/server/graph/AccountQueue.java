@@ -26,6 +26,9 @@ public final class AccountQueue extends Bounds {
     int tag;
     int unorderedCount;
 
+    /** By how much the balance with all undecided amounts exceeds the one that the pool's owner has stored. */
+    long unstoredAmount;
+
     int entryCount;
     private int observerCount;
     boolean dirty;
@@ -88,6 +91,25 @@ public final class AccountQueue extends Bounds {
     public void addCommitted(long amount) {
         sentinel.delta += amount;
         super.addCommitted(amount);
+        addUnstoredAmount(amount);
+    }
+
+    @Override
+    public void addUndecided(long amount) {
+        super.addUndecided(amount);
+        addUnstoredAmount(amount);
+    }
+
+    @Override
+    public void decide(long amount, boolean committed) {
+        super.decide(amount, committed);
+        addUnstoredAmount(committed ? 0 : -amount);
+    }
+
+    /** The pool's owner passes the negative of each change that it makes to the stored balance. */
+    public void addUnstoredAmount(long amount) {
+        unstoredAmount += amount;
+        pool.unstoredSum += amount;
     }
 
     /** Appends an entry and returns its handle; code is {@link Entry#SETTLED} unless the check is left to the queue. */

@@ -35,6 +35,9 @@ public final class QueuePool extends Padded {
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
+    /** The sum of {@link AccountQueue#unstoredAmount} over the queues in use. */
+    long unstoredSum;
+
     /** Null if every leg gets an entry. */
     @Nullable
     PendingSums sums;
@@ -88,7 +91,13 @@ public final class QueuePool extends Padded {
 
     /** Recycles an empty queue. */
     public void releaseQueue(AccountQueue queue) {
+        queue.addUnstoredAmount(-queue.unstoredAmount);
         queueIds.releaseId(queue.id);
+    }
+
+    /** Returns what the queues would add to the owner's balances if all undecided amounts committed, modulo 2^64. */
+    public long getUnstoredSum() {
+        return unstoredSum;
     }
 
     /** Removes the balance read with handle if it still waits for observer, and reports it with STATE_RETRY. */

@@ -69,6 +69,7 @@ final class FeedClient {
     /** Forgets the state that belonged to a replica that is being rebuilt. */
     void reset() {
         unsubscribe();
+        balanceAnswers.clear();
         restartsPublication = true;
         publicationNumber++;
         subscribers.forEach(subscriber -> subscriber.awaitsRestart = true);

@@ -3,6 +3,7 @@ package com.hexmoor.server.replica;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.plan.HistoryIdRecords;
+import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.query.SegmentSummary;
@@ -12,6 +13,7 @@ import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.input.Inbox;
 import com.hexmoor.server.replica.input.InputRunner;
 import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.ConservationCheck;
 import com.hexmoor.server.replica.recovery.HistoryServer;
 import com.hexmoor.server.replica.recovery.InputAudit;
 import com.hexmoor.server.replica.recovery.OutcomeRepair;
@@ -57,6 +59,8 @@ final class Replica implements ReplicaView {
     private final int ledger;
     private final CheckpointStore checkpoints;
     private final History history;
+    private final Accounts accounts;
+    private final ConservationCheck conservation;
     private final HeapBudget.Share memory;
     private final HistoryServer historyServer;
     final InputRunner input;
@@ -64,6 +68,9 @@ final class Replica implements ReplicaView {
     private final @Nullable BackupUploader backups;
     /** Null unless the cluster was restored. */
     final @Nullable RestoreLoader restore;
+
+    /** Such a replica and its source would confirm each other's common checkpoints. */
+    boolean hasUnconfirmedSnapshot;
 
     private long durablePosition;
     private boolean syncing;
@@ -75,7 +82,10 @@ final class Replica implements ReplicaView {
             int ledger,
             ReplicaDirectory directory,
             NodeServices services,
-            LoadedCheckpoint loaded) {
+            LoadedCheckpoint loaded,
+            ConservationCheck conservation) {
+        this.conservation = conservation;
+        accounts = loaded.accounts();
 
         this.ledger = ledger;
         memory = services.memory().getShare(ledger);
@@ -198,12 +208,17 @@ final class Replica implements ReplicaView {
     /** diskFull stops the input and the checkpoints, but not the answers. */
     long doWork(long nowNanos, boolean diskFull) {
         long deadline = input.doWork(nowNanos, diskFull);
+        conservation.checkImbalance(accounts.getImbalance(), getExecutedPosition(), durablePosition);
         if (backups != null) {
             // A migration passes positions at which no replica has taken a common checkpoint.
             boolean isMigrating = input.isReplaying() && input.isAtHistoryEnd();
             deadline = Math.min(
                     deadline,
-                    backups.doWork(nowNanos, !diskFull && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
+                    backups.doWork(
+                            nowNanos,
+                            !diskFull
+                                    && !hasUnconfirmedSnapshot
+                                    && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));

@@ -7,6 +7,7 @@ import com.hexmoor.server.replica.backup.RestoreLoader;
 import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.replica.input.ParallelInputs;
 import com.hexmoor.server.replica.recovery.CatchUp;
+import com.hexmoor.server.replica.recovery.ConservationCheck;
 import com.hexmoor.server.replica.recovery.CopyConfirmation;
 import com.hexmoor.server.replica.recovery.DurabilityTarget;
 import com.hexmoor.server.replica.recovery.Generation;
@@ -64,6 +65,7 @@ final class ReplicaHost {
     private final CopyConfirmation confirmation;
     private final OutcomeConflicts conflicts;
     private final MoveAdmission admission;
+    private final ConservationCheck conservation = new ConservationCheck();
     private final ReopenBackoff backoff = new ReopenBackoff();
     /** Null during the backoff, while its checkpoint loads, and after its deletion. */
     private @Nullable Replica replica;
@@ -177,6 +179,7 @@ final class ReplicaHost {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
             confirmation.doWork(nowNanos, current.inputAudit);
+            current.hasUnconfirmedSnapshot = confirmation.hasUnconfirmedSnapshot();
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
             long deadline = current.doWork(nowNanos, diskFull);
@@ -552,6 +555,10 @@ final class ReplicaHost {
             runtime.log(Level.ERROR, "outcome_conflict", "ledger", code, "cause", String.valueOf(cause.getMessage()));
             conflicts.onConflict(conflict);
             backoff.scheduleOpening(runtime.getNanoTime(), MIN_CONFLICT_DELAY_NANOS);
+        } else if (cause instanceof ConservationCheck.ImbalanceException) {
+            runtime.log(
+                    Level.ERROR, "total_not_conserved", "ledger", code, "cause", String.valueOf(cause.getMessage()));
+            backoff.scheduleOpening(runtime.getNanoTime(), 0);
         } else {
             startRebuild(cause);
         }
@@ -572,6 +579,6 @@ final class ReplicaHost {
     }
 
     private Replica createReplica(LoadedCheckpoint loaded) {
-        return new Replica(runtime, ledger, directory, services, loaded);
+        return new Replica(runtime, ledger, directory, services, loaded, conservation);
     }
 }

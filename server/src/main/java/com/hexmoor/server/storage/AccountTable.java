@@ -42,6 +42,7 @@ public final class AccountTable extends Padded {
 
     private final List<Snapshot> activeSnapshots = new ArrayList<>();
     private long stateHash;
+    private long balanceSum;
     /** Keeps the prefetching loads from being optimized away. */
     long prefetchSum;
 
@@ -116,6 +117,7 @@ public final class AccountTable extends Padded {
         long checksum = AccountSegment.computeChecksum(~number ^ balance ^ overdraftLimit ^ metadata);
         long slot = addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
+        balanceSum += balance;
         stateHash += getHash(slot);
         return slot;
     }
@@ -229,6 +231,7 @@ public final class AccountTable extends Padded {
         int offset = (int) slot;
         prepareWrite(records, offset);
         storeTag(records, offset, tag);
+        balanceSum += amount;
         stateHash += amount * getBalanceWeight(records[offset + KEY]);
         setField(records, offset, BALANCE, records[offset + BALANCE] + amount);
     }
@@ -254,12 +257,15 @@ public final class AccountTable extends Padded {
         setField(records, offset, METADATA, epoch << EPOCH_SHIFT | stateBits | encodeTag(tag));
     }
 
-    /** Adds to the table's hash the amounts in [start, limit), which were added to the accounts in the same elements. */
+    /** Adds to the table's hash and sum the amounts in [start, limit), which were added to the accounts in the same elements. */
     public void hashAmounts(long[] numbers, long[] amounts, int start, int limit) {
         long sum = 0;
+        long amountSum = 0;
         for (int item = start; item < limit; item++) {
             sum += amounts[item] * getBalanceWeight(~numbers[item]);
+            amountSum += amounts[item];
         }
+        balanceSum += amountSum;
         stateHash += sum;
     }
 
@@ -296,6 +302,11 @@ public final class AccountTable extends Padded {
 
     public int getAccountCount() {
         return accountCount;
+    }
+
+    /** Returns the sum of the balances, modulo 2^64. */
+    public long getBalanceSum() {
+        return balanceSum;
     }
 
     /** Returns a sum over the accounts, so the hashes of several tables add up to the hash of their union. */

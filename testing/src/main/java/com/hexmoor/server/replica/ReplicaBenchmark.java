@@ -13,6 +13,7 @@ import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.graph.LegRead;
 import com.hexmoor.server.graph.Rank;
 import com.hexmoor.server.replica.input.Inbox;
+import com.hexmoor.server.replica.recovery.ConservationCheck;
 import com.hexmoor.server.replica.recovery.ReplicaDirectory;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.ResultStream;
@@ -81,7 +82,8 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 0,
                 replicaDirectory,
                 NodeServices.create(runtime),
-                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false));
+                LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false),
+                new ConservationCheck());
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }
 

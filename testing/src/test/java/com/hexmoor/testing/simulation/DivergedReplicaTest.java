@@ -46,6 +46,9 @@ class DivergedReplicaTest {
     private final SimulatedMachine diverged = cluster.replicas.getFirst();
     private final List<SimulatedMachine> healthy = cluster.replicas.subList(1, 3);
 
+    /** Whether the altered balance gets its amount from another account. */
+    private boolean isTotalConserved = true;
+
     DivergedReplicaTest() {
         executeOperation(new AccountOpening("USD", ACCOUNT, BALANCE, 0));
         cluster.commitTransfers("USD", 2000);
@@ -129,16 +132,38 @@ class DivergedReplicaTest {
     }
 
     @Test
-    @ExpectedFailure(OVERDRAFT_PROMISE)
     void divergedSurvivorCommitsNoOverdraft() {
+        isTotalConserved = false;
+        requireNoOverdraft();
+        assertThat(cluster.findEvents(diverged, "total_not_conserved")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(OVERDRAFT_PROMISE)
+    void survivorWithAConservedTotalCommitsNoOverdraft() {
+        requireNoOverdraft();
+    }
+
+    private void requireNoOverdraft() {
         assertThat(executeOnDivergedReplica(FX_OVERDRAFT).getLastResult().isCommitted())
                 .as(OVERDRAFT_PROMISE)
                 .isFalse();
     }
 
     @Test
-    @ExpectedFailure("the replicas are ready")
     void ledgerResumesAfterAnotherHasStoredItsWrongOutcome() {
+        isTotalConserved = false;
+        requireResumption();
+        cluster.auditCluster();
+    }
+
+    @Test
+    @ExpectedFailure("the replicas are ready")
+    void ledgerWithAConservedTotalResumesAfterItsWrongOutcome() {
+        requireResumption();
+    }
+
+    private void requireResumption() {
         executeOnDivergedReplica(FX_OVERDRAFT);
         healthy.forEach(machine -> machine.start(NodeFactory::createNode));
         cluster.runFor(60);
@@ -211,6 +236,22 @@ class DivergedReplicaTest {
     }
 
     @Test
+    void copyOfADivergedReplicaConfirmsNoCommonCheckpoint() {
+        executeOnDivergedReplica(PAYMENT);
+        cluster.restartWithEmptyDisk(healthy.getLast());
+        cluster.waitUntilReady(healthy.getLast());
+        cluster.runFor(1);
+        cluster.commitTransfers("USD", 200);
+        long position = diverged.getStatus().position();
+
+        healthy.getFirst().start(NodeFactory::createNode);
+        cluster.runFor(30);
+        requireCorrectBalances();
+        cluster.commitTransfers("USD", 200);
+        assertThat(readBalance(position, "")).isEqualTo(BALANCE);
+    }
+
+    @Test
     void confirmedCopyOutvotesItsSourceAfterALaterDivergence() {
         healthy.getFirst().crash();
         cluster.restartWithEmptyDisk(healthy.getLast());
@@ -233,8 +274,12 @@ class DivergedReplicaTest {
     }
 
     private long readOldBalance(String nodeId) {
+        return readBalance(1000, nodeId);
+    }
+
+    private long readBalance(long position, String nodeId) {
         var page = (Reply.Accounts) new FinalAudit(cluster.context, cluster.started.workload.getAdmin())
-                .sendRequests(List.of(new Request.ListAccounts(1000, 0, ACCOUNT, 1, nodeId)))
+                .sendRequests(List.of(new Request.ListAccounts(position, 0, ACCOUNT, 1, nodeId)))
                 .getFirst();
         return page.accounts().getFirst().balance();
     }
@@ -261,6 +306,9 @@ class DivergedReplicaTest {
     private void alterAccountTable() {
         AccountTable table = getAccountTable(diverged);
         table.addToBalance(table.find(ACCOUNT), ERROR_AMOUNT);
+        if (isTotalConserved) {
+            table.addToBalance(table.find(PAYER), -ERROR_AMOUNT);
+        }
     }
 
     private void flipBalanceBit() {

@@ -87,6 +87,20 @@ class DivergencePropagationTest {
     }
 
     @Test
+    void relaysConfirmFetchedHistoryWhileTheThirdReplicaIsDown() {
+        var cluster = new DamageCluster(Map.of());
+        SimulatedMachine lagging = cluster.replicas.getLast();
+        cluster.runFor(5);
+        lagging.crash();
+        cluster.commitTransfers("USD", 10);
+        cluster.commitTransfers("EUR", 2000);
+        cluster.replicas.get(1).crash();
+        lagging.start(NodeFactory::createNode);
+        cluster.runFor(20);
+        assertThat(cluster.findEvents(lagging, "fetched_history_confirmed")).hasSize(1);
+    }
+
+    @Test
     void relayThatAltersARecordMakesNoCorrectReplicaRebuild() {
         var cluster = new DamageCluster(Map.of());
         cluster.replicas.getLast().crash();
@@ -219,6 +233,7 @@ class DivergencePropagationTest {
     private static void alterBalance(SimulatedMachine machine, long amount) {
         AccountTable table = DivergedReplicaTest.getAccountTable(machine);
         table.addToBalance(table.find(Divergence.ACCOUNT), amount);
+        table.addToBalance(table.find(AccountUniverse.FUNDED_ACCOUNTS.getFirst()), -amount);
     }
 
     private static long getBalance(SimulatedMachine machine) {

@@ -71,7 +71,8 @@ final class Supervisor {
     void checkRebuilds() {
         for (LogEvent event : context.getCluster().getLogEvents()) {
             PromiseViolation.require(
-                    !event.name().equals(REBUILD_EVENT) || damagedNodes.contains(event.nodeIndex()),
+                    !Set.of(REBUILD_EVENT, "total_not_conserved").contains(event.name())
+                            || damagedNodes.contains(event.nodeIndex()),
                     "replicas agree without rebuilding",
                     () -> context.getCluster()
                                     .getMachine(event.nodeIndex())

@@ -59,6 +59,16 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
                 .add(restoredIssued);
     }
 
+    /**
+     * Returns the sum of the balances and the undecided amounts, less the opening balances, modulo 2^64. It is 0 whenever the
+     * graph is drained, because a transfer's legs on a ledger add up to 0.
+     */
+    public long getImbalance() {
+        return table.getBalanceSum()
+                + queues.getUnstoredSum()
+                - ((issuedUpper << 32) + issuedLower + restoredIssued.longValue());
+    }
+
     public long getCount() {
         return table.getAccountCount();
     }
@@ -173,6 +183,10 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         int tag = getOrCreateTag(checks.accounts[check], slot);
         checks.handles[check] = sums.addPassedLeg(tag, table.getBalance(slot), position, checks.getRank(check), amount);
         table.addToBalanceAndSetTag(slot, amount, tag);
+        AccountQueue queue = sums.findQueue(tag);
+        if (queue != null) {
+            queue.addUnstoredAmount(-amount);
+        }
     }
 
     /**
@@ -221,7 +235,10 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
 
     /** Gives a restored account a queue with balance 0, for the checkpoint to fill. */
     public AccountQueue restoreQueue(long account) {
-        return getOrCreateQueue(account, table.find(account), 0);
+        long slot = table.find(account);
+        AccountQueue queue = getOrCreateQueue(account, slot, 0);
+        queue.addUnstoredAmount(-table.getBalance(slot));
+        return queue;
     }
 
     @Override

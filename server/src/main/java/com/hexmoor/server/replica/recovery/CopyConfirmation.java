@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class CopyConfirmation {
     private static final long POLL_INTERVAL_NANOS = 500_000_000;
 
+    /** Siblings' hashes confirm fetched operations without reading them again, so the relays are asked only after this. */
+    private static final long HASH_TIMEOUT_NANOS = 10_000_000_000L;
+
     /** One of two confirmed siblings is independent of this replica's source, over any number of copies. */
     private static final int INDEPENDENT_COUNT = 2;
 
@@ -58,6 +61,7 @@ public final class CopyConfirmation {
     private boolean hasOutcomeConflict;
     private boolean wasSnapshotContradicted;
     private long nextPollNanos;
+    private long checksumRequestNanos = Long.MAX_VALUE;
 
     public CopyConfirmation(NodeRuntime runtime, int ledger, ReplicaDirectory directory, PeerLinks peers) {
         this.runtime = runtime;
@@ -72,6 +76,7 @@ public final class CopyConfirmation {
         long afterPosition = directory.findFetchedInput().orElse(Long.MAX_VALUE);
         fetchedRange =
                 afterPosition < historyEndPosition ? new InputAudit.Range(afterPosition, historyEndPosition) : null;
+        checksumRequestNanos = runtime.getNanoTime() + HASH_TIMEOUT_NANOS;
         if (fetchedRange == null) {
             historySources.clear();
         }
@@ -84,12 +89,17 @@ public final class CopyConfirmation {
         }
         fetchedRange =
                 new InputAudit.Range(fetchedRange == null ? afterPosition : fetchedRange.afterPosition(), endPosition);
+        checksumRequestNanos = runtime.getNanoTime() + HASH_TIMEOUT_NANOS;
         historySources.set(node);
         comparisonsByNode.clear();
     }
 
     public boolean isPending() {
         return sourceNode.isPresent() || fetchedRange != null;
+    }
+
+    public boolean hasUnconfirmedSnapshot() {
+        return sourceNode.isPresent();
     }
 
     /** Returns whether a sibling has contradicted a snapshot since this replica was last confirmed. */
@@ -110,8 +120,12 @@ public final class CopyConfirmation {
         return mustRebuild;
     }
 
-    /** Returns whether to request the relays' input checksums, because they cannot see that this replica differs. */
+    /** Returns whether to request the relays' input checksums: while a sibling differs, and once after a catch-up. */
     public boolean pollChecksumRequest() {
+        if (fetchedRange != null && runtime.getNanoTime() >= checksumRequestNanos) {
+            checksumRequestNanos = Long.MAX_VALUE;
+            return true;
+        }
         boolean isNeeded = hasOutcomeConflict || countSiblings(comparison -> !comparison.isEqual()) > 0;
         hasOutcomeConflict = false;
         return isNeeded;
