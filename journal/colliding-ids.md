@@ -19,8 +19,7 @@ Those files may already hold a member's collisions, and three steps on them were
 | The insertion sort of a merge | Radix passes over all bits, after 32 moves an entry |
 
 **Rejected, by reasoning.** Keeping the public hash and bounding every worst case needs no new format. But a member could then grow one key's entries without limit,
-and each batch of checks, merge and filter rebuild must hold them all. With the keyed hash, those sets cannot grow after the upgrade. Their memory, 16 to 32 bytes
-for each colliding id of version 2, is still outside the budget. A random key for each replica would have kept any partition from being confirmed.
+and each batch of checks, merge and filter rebuild must hold them all. With the keyed hash, those sets cannot grow after the upgrade. A random key for each replica would have kept any partition from being confirmed.
 
 **A mistake that the test caught.** The first version left the old runs out of the list that searches use.
 
@@ -31,4 +30,13 @@ five consecutive probes committed within 6 s, 20,000 retries of the stored ids m
 costs two SipHash calls, one of them in the background. `docs/ids.md` lists the lasting effects on an upgraded ledger.
 
 **Tests.** `SipHashTest`, `Version2IdsTest`, and `FormatVersionTest` for the released files.
-`Version2IdsTest.manyCollidingIdsStayWithinTheMemoryBudget` shows the memory outside the budget, and is expected to fail.
+
+## The memory of old collisions
+
+The index of one key's records took 16 to 32 bytes an id outside the heap budget, and every waiting check kept it alive. It is now a hash table in a temporary file, of 40 bytes an id.
+Searches and filter rebuilds process a key's entries page by page. The file is replaced when the names of its sets fill their budget, and unfinished checks then search again.
+Packing the index in the heap was rejected, because it would still grow with the number of ids.
+
+**Cost.** A check of such an id takes a few more small reads. The merges of the old runs, at the upgrade and at their eviction, still hold the entries of one key range in memory while they sort it.
+
+**Tests.** `manyCollidingIdsStayWithinTheMemoryBudget` and `findsEveryIdOfManySetsOfCollidingIds`.

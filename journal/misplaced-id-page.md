@@ -5,10 +5,27 @@
 **Cause.** A page's fingerprint came from the run's entry count and range of positions, which equally large runs of one partition share.
 
 **Fix.** The fingerprint includes a random number for a run, and the ledger for a sealed partition. A merge whose sources yield another entry count now reports corruption,
-in place of stopping the node. Files of format version 2 keep their fingerprints until a merge replaces them.
+in place of stopping the node.
 
 **Cost.** Four bytes for each layout, in format version 3.
 
 **Test.** `IdFileDamageTest.aRunWithTheContentOfAnEquallyLargeOneIsDetected`.
 
-**Still open.** Two equally large runs of format version 2 can still be confused, which only rewriting them would end; that was not tried. `Version2IdsTest.aPageOfAnEquallyLargeRunHidesNoId` is expected to fail.
+## Files of format version 2
+
+Their pages still passed in an equally large file. In unit tests a repeat was then fresh, with a run of the same ledger, a run of a ledger that shared all transfers but one, and another
+ledger's sealed partition.
+
+**Fix.** A match is always confirmed by its record, so only a miss needs the file's identity.
+
+- `Version2RunVerifier` compares every entry of the runs with the history, in the background. Until it has finished, a miss within their intervals waits, or takes a sibling's result,
+  and the replica is not ready. The runs are then rewritten with a file id. A replica that receives such runs in a snapshot verifies them too.
+- A miss in a sealed partition reads the file once, compares it with the hash in its name, and caches each page's checksum for later misses.
+
+**Rejected, by reasoning.** Rewriting alone would give a misplaced page a valid identity. Sampling one record of each page is far cheaper, but passes the page of a ledger that shares that transfer,
+and every page of the same ledger.
+
+**Cost.** The upgrade reads the records of all unordered ids and open partitions once, also from the archive, and rewrites their runs. A run without the disk space for that is verified
+at each start, and a page that is misplaced while that replica runs is not detected until then. The first miss in a partition reads all of it, and so does one after the cache, of up to 8 MiB, has dropped it.
+
+**Tests.** In `Version2IdsTest`, `aPageOfAnEquallyLargeRunHidesNoId`, `verifiedRunIsRewrittenAndNotVerifiedAgain` and the three whose names end in `MakesNoRepeatFresh`.

@@ -3,8 +3,8 @@ package com.hexmoor.testing.benchmark;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.storage.AccountTable;
-import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.ids.IdCheckListener;
+import com.hexmoor.server.storage.ids.IdHasher;
 import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
@@ -107,7 +107,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
             }
 
             @Override
-            public long hashRecordKey(long position, SipHash hasher) {
+            public long hashRecordKey(long position, IdHasher hasher) {
                 throw new IllegalStateException("the benchmark has no files of format version 2");
             }
         };

@@ -1,10 +1,10 @@
 package com.hexmoor.server.engine.plan;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import com.hexmoor.server.storage.ids.IdHasher;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
 import java.util.function.Consumer;
@@ -19,7 +19,7 @@ public final class HistoryIdRecords implements IdRecords {
         }
 
         @Override
-        public long hashRecordKey(long position, SipHash hasher) {
+        public long hashRecordKey(long position, IdHasher hasher) {
             return matcher.hashRecordKey(scanner.readRecord(position), hasher);
         }
 
@@ -67,7 +67,7 @@ public final class HistoryIdRecords implements IdRecords {
             }
 
             @Override
-            public long hashRecordKey(long position, SipHash hasher) {
+            public long hashRecordKey(long position, IdHasher hasher) {
                 history.read(position, record);
                 return nodeMatcher.hashRecordKey(record, hasher);
             }

@@ -4,8 +4,8 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.server.engine.rules.IdKeys;
-import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.ids.IdHasher;
 import com.hexmoor.server.storage.ids.IdKey;
 import com.hexmoor.server.storage.ids.IdRecords;
 import java.util.Arrays;
@@ -38,7 +38,7 @@ final class RecordMatcher {
                 record.payloadOffset + record.payloadLength);
     }
 
-    long hashRecordKey(HistoryRecord record, SipHash hasher) {
+    long hashRecordKey(HistoryRecord record, IdHasher hasher) {
         return hasher.hashLongs(decodeRecord(record), decoded.idHigh, IdKeys.getLow(decoded));
     }
 

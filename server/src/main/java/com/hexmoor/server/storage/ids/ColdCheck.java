@@ -154,7 +154,10 @@ final class ColdCheck {
     void matchCandidates(IdRecords.Matcher matcher) {
         original = null;
         while (!collisions.isEmpty()) {
-            collisions.getLast().addCandidates(this, matcher);
+            if (!collisions.getLast().addCandidates(this, matcher)) {
+                state = State.SEARCH;
+                return;
+            }
             collisions.removeLast();
         }
         for (int index = 0; index < candidates.length && original == null; index++) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -24,6 +25,9 @@ final class ColdChecks {
     private final IdRecords records;
     private final ObjLongConsumer<IdKey> claimId;
     private final ToLongFunction<IdKey> findInBuffers;
+    /** Accepts a check whose id may be in a run that cannot yet prove it absent. */
+    private final Predicate<ColdCheck> needsUnverifiedRun;
+
     private final ColdCheckTable leaders = new ColdCheckTable();
     /** Only the node thread may queue a check, and claims may run on a worker. */
     private final List<ColdCheck> added = new ArrayList<>();
@@ -37,7 +41,9 @@ final class ColdChecks {
             ColdCheckRunner runner,
             IdRecords records,
             ObjLongConsumer<IdKey> claimId,
-            ToLongFunction<IdKey> findInBuffers) {
+            ToLongFunction<IdKey> findInBuffers,
+            Predicate<ColdCheck> needsUnverifiedRun) {
+        this.needsUnverifiedRun = needsUnverifiedRun;
         this.findInBuffers = findInBuffers;
         this.runner = runner;
         this.records = records;
@@ -112,6 +118,8 @@ final class ColdChecks {
         for (ColdCheck check = runner.finished.poll(); check != null; check = runner.finished.poll()) {
             if (check.lookup != null) {
                 deliverLookup(check, check.lookup);
+            } else if (check.original == null && needsUnverifiedRun.test(check)) {
+                runner.deferResult(check);
             } else if (!check.isDelivered && refreshOutcome(check)) {
                 deliverResult(check, check.original, listener);
                 deliveredCount++;
@@ -171,6 +179,8 @@ final class ColdChecks {
         unfinishedCount--;
         if (check.hasFailed) {
             lookup.onUnavailable(!check.isSlow);
+        } else if (check.original == null && needsUnverifiedRun.test(check)) {
+            lookup.onUnavailable(false);
         } else {
             lookup.onResult(check.original);
         }

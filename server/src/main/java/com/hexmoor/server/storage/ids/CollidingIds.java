@@ -1,61 +1,109 @@
 package com.hexmoor.server.storage.ids;
 
-import com.hexmoor.server.storage.SipHash;
-import java.util.Arrays;
-
 /**
  * The many entries that one file of format version 2 has for one key. Their records are read once and indexed by a keyed
- * hash, so that a check need not compare them all. It is thread-safe.
+ * hash, so that a check need not compare them all. A client has chosen their number, so they are in a {@link
+ * CollisionFile}: a linked list of chunks of positions, and a linear-probing table of (hash, position). It is thread-safe.
  */
 final class CollidingIds {
     /** Fewer records are compared directly. */
     static final int MIN_COUNT = 8;
 
-    private static final long HASH_MASK = -1L << Integer.SIZE;
+    /** Includes the set's name and map entry. */
+    static final int HEAP_BYTES = 256;
 
-    private final SipHash hasher;
-    private final long[] positions;
-    /** Half of a record's hash above its index in positions; sorted once all are read. */
-    private final long[] hashesAndIndexes;
+    /** The index of the previous chunk, and the number of positions. */
+    private static final int CHUNK_HEADER_LONGS = 2;
 
+    private static final int SLOT_LONGS = 2;
+
+    private final CollisionFile file;
+    private final IdHasher hasher;
+    private long firstPosition = Long.MAX_VALUE;
+    private long lastPosition;
+    private long slotCount;
+    private long tableIndex;
+    /** The last chunk with positions that are not in the table, or 0. */
+    private long chunkIndex;
+    /** That chunk's positions that are in the table. */
     private int readCount;
 
-    CollidingIds(IdEntries entries, SipHash hasher) {
+    CollidingIds(CollisionFile file, IdHasher hasher) {
+        this.file = file;
         this.hasher = hasher;
-        positions = Arrays.stream(entries.values, 0, entries.count)
-                .map(value -> value >>> IdSource.TAG_BITS)
-                .sorted()
-                .toArray();
-        hashesAndIndexes = new long[positions.length];
+    }
+
+    /** Must precede {@link #publishSet}. */
+    void addEntries(IdEntries entries) {
+        var chunk = new long[CHUNK_HEADER_LONGS + entries.count];
+        chunk[0] = chunkIndex;
+        chunk[1] = entries.count;
+        for (int index = 0; index < entries.count; index++) {
+            long position = entries.values[index] >>> IdSource.TAG_BITS;
+            chunk[CHUNK_HEADER_LONGS + index] = position;
+            firstPosition = Math.min(firstPosition, position);
+            lastPosition = Math.max(lastPosition, position);
+        }
+        slotCount += 2L * entries.count;
+        chunkIndex = file.appendLongs(chunk);
+    }
+
+    /** Lets other checks find the complete set by name. */
+    void publishSet(String name) {
+        file.sets.put(name, this);
     }
 
     long getFirstPosition() {
-        return positions[0];
+        return firstPosition;
     }
 
     long getLastPosition() {
-        return positions[positions.length - 1];
+        return lastPosition;
     }
 
     long estimateHeapBytes() {
-        return 256 + 2L * Long.BYTES * positions.length;
+        return HEAP_BYTES;
     }
 
-    /** Adds the positions that may hold check's id. If a record is unavailable, the next call continues there. */
-    synchronized void addCandidates(ColdCheck check, IdRecords.Matcher matcher) {
-        if (readCount < positions.length) {
-            for (; readCount < positions.length; readCount++) {
-                hashesAndIndexes[readCount] =
-                        (matcher.hashRecordKey(positions[readCount], hasher) & HASH_MASK) | readCount;
+    /**
+     * Adds the positions that may hold check's id. If a record is unavailable, the next call continues there. Returns false
+     * if the file has been closed, and check must search again.
+     */
+    synchronized boolean addCandidates(ColdCheck check, IdRecords.Matcher matcher) {
+        fillTable(matcher);
+        long hash = hasher.hashLongs(check.key.space(), check.key.high(), check.key.low());
+        for (long probe = hash; ; probe++) {
+            long[] slot = file.readLongs(getSlotIndex(probe), SLOT_LONGS);
+            if (slot[1] == 0) {
+                return !file.isClosed();
             }
-            Arrays.sort(hashesAndIndexes);
+            if (slot[0] == hash) {
+                check.addCandidate(slot[1]);
+            }
         }
-        long hash = hasher.hashLongs(check.key.space(), check.key.high(), check.key.low()) & HASH_MASK;
-        int found = Arrays.binarySearch(hashesAndIndexes, hash);
-        for (int index = found >= 0 ? found : -found - 1;
-                index < positions.length && (hashesAndIndexes[index] & HASH_MASK) == hash;
-                index++) {
-            check.addCandidate(positions[(int) hashesAndIndexes[index]]);
+    }
+
+    private void fillTable(IdRecords.Matcher matcher) {
+        if (tableIndex == 0) {
+            tableIndex = file.appendZeros(SLOT_LONGS * slotCount);
         }
+        while (chunkIndex != 0) {
+            long[] header = file.readLongs(chunkIndex, CHUNK_HEADER_LONGS);
+            long[] positions = file.readLongs(chunkIndex + CHUNK_HEADER_LONGS, (int) header[1]);
+            for (; readCount < positions.length && !file.isClosed(); readCount++) {
+                long hash = matcher.hashRecordKey(positions[readCount], hasher);
+                long probe = hash;
+                while (file.readLongs(getSlotIndex(probe), SLOT_LONGS)[1] != 0) {
+                    probe++;
+                }
+                file.writeLongs(getSlotIndex(probe), new long[] {hash, positions[readCount]});
+            }
+            chunkIndex = header[0];
+            readCount = 0;
+        }
+    }
+
+    private long getSlotIndex(long probe) {
+        return tableIndex + SLOT_LONGS * Math.floorMod(probe, slotCount);
     }
 }

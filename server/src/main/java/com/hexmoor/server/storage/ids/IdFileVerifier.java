@@ -43,7 +43,7 @@ public final class IdFileVerifier {
         checkHash(name, createReader(content), content.length);
     }
 
-    private static void checkHash(String name, IdLayout.PageReader reader, long size) {
+    static void checkHash(String name, IdLayout.PageReader reader, long size) {
         Matcher hashed = HASHED_NAME.matcher(name);
         if (hashed.find() && !SealedName.hashContent(reader, size).equals(hashed.group(1))) {
             throw new CorruptDataException("file " + name + " does not match its hash");

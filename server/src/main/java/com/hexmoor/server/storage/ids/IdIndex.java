@@ -81,6 +81,8 @@ public final class IdIndex {
     private final ArchivedIntervals archivedIntervals;
     private final IdArchiveScrubber scrubber;
     private IdView view;
+    /** Null unless runs of format version 2 are being verified. */
+    private @Nullable Version2RunVerifier verifier;
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
 
@@ -121,7 +123,7 @@ public final class IdIndex {
         SipHash clusterHasher = SipHash.create(runtime.getCluster());
         IdManifest stored = manifest == null ? null : new IdManifest(manifest, clusterHasher);
         directory = new IdDirectory(runtime, path, stored == null ? clusterHasher : stored.hasher);
-        // The default budget is a limit that an idle cluster should not pay for; a configured one is a reservation.
+        // The default budget can be gigabytes, which are allocated in the background so that they delay no start.
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
         filter = new IdFilter(limits.filterBytes(), isPreallocated);
         jobs = new IdRunJobs(directory, limits);
@@ -137,7 +139,8 @@ public final class IdIndex {
                 runner,
                 records,
                 this::claimFresh,
-                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()));
+                key -> buffers.findPosition(key.hash(), key.space(), key.high(), key.low()),
+                check -> verifier != null && check.isIn(partitions.getVersion2Intervals()));
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         probe = archive == null ? null : new IdArchiveProbe(runtime, archive);
         try {
@@ -152,6 +155,11 @@ public final class IdIndex {
         }
         view = new IdView(tiers, partitions);
         scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
+        List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
+        if (!unverifiedRuns.isEmpty()) {
+            verifier = new Version2RunVerifier(
+                    runtime, records, directory.version2Hash::hashKey, limits, unverifiedRuns, this::onRunsVerified);
+        }
     }
 
     /**
@@ -385,6 +393,11 @@ public final class IdIndex {
         needsMaintenance = true;
     }
 
+    /** Returns whether runs of format version 2 are being compared with the history, and cannot yet prove an id absent. */
+    public boolean isVerifying() {
+        return verifier != null;
+    }
+
     /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */
     public boolean isShrinking() {
         return filter.isOversized();
@@ -407,6 +420,10 @@ public final class IdIndex {
     /** Abandons background work. No file is created or deleted after this returns. */
     public void close() {
         scrubber.close();
+        if (verifier != null) {
+            verifier.close();
+            verifier = null;
+        }
         if (probe != null) {
             probe.close();
         }
@@ -424,6 +441,15 @@ public final class IdIndex {
         sealedFiles.restoreProgress(manifest.progress);
         partitions.restoreState(manifest);
         manifest.verifyFiles(directory::openIfPresent, false);
+        tiers.listUnverifiedRuns()
+                .forEach(run -> Version2RunVerifier.checkFirstEntry(run, records, directory.version2Hash::hashKey));
+    }
+
+    private void onRunsVerified() {
+        verifier = null;
+        tiers.markVerified();
+        runner.resumeDeferred();
+        needsMaintenance = true;
     }
 
     private long findInMemory(long hash, long space, long high, long low, boolean passesFilter) {
@@ -435,7 +461,7 @@ public final class IdIndex {
         }
         long domain = IdKey.getDomain(space, high, low);
         if (partitions.getVersion2Intervals().contains(domain, high, low)
-                && filter.mayContain(directory.version2Hash.hashKey(space, high, low))) {
+                && (verifier != null || filter.mayContain(directory.version2Hash.hashKey(space, high, low)))) {
             return MAY_BE_FILTERED;
         }
         // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
@@ -469,10 +495,14 @@ public final class IdIndex {
                 rebuilder.doWork(nowNanos, getHotCount()),
                 jobs.queueSteps(nowNanos, buffers.isFlushUrgent(), tiers.isMergeUrgent()));
         deadlineNanos = Math.min(deadlineNanos, scrubber.doWork(nowNanos, view));
+        if (verifier != null) {
+            deadlineNanos = Math.min(deadlineNanos, verifier.doWork(nowNanos));
+        }
         if (archive != null) {
             archive.logFailures(nowNanos);
         }
-        needsMaintenance = rebuilder.isRunning()
+        needsMaintenance = verifier != null
+                || rebuilder.isRunning()
                 || buffers.isFlushing()
                 || partitions.isSealing()
                 || !jobs.isIdle()

@@ -109,6 +109,20 @@ final class IdLayout {
         readNextKey(file, file.name, 0, fingerprint);
     }
 
+    /** Returns false for a file that format version 2 has written, whose fingerprint an equally large one shares. */
+    boolean hasFileId() {
+        return isKeyed || fileId != 0;
+    }
+
+    IdEntries readFirstPage(IdFile file) {
+        var entries = new IdEntries();
+        byte[] bytes = entries.getPageBuffer(PAGE_BYTES + PADDING_BYTES);
+        file.read(0, bytes, PAGE_BYTES);
+        verifyPage(bytes, 0, file.name, 0, fingerprint);
+        decodePage(bytes, 0, getStartKey(1), 0, IdSource.KEY_LIMIT, entries);
+        return entries;
+    }
+
     static int readFingerprint(IdFile file) {
         var bytes = new byte[PAGE_BYTES];
         file.read(0, bytes, PAGE_BYTES);
@@ -193,6 +207,11 @@ final class IdLayout {
 
     /** Appends the entries with keys in [fromKey, toKey) to into, and returns the number of reads. name is for errors. */
     int readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into) {
+        return readRange(reader, name, fromKey, toKey, into, () -> {});
+    }
+
+    /** Also runs onPage after each page, which may remove the entries from into. */
+    int readRange(PageReader reader, String name, long fromKey, long toKey, IdEntries into, Runnable onPage) {
         long page = fromKey / pageKeySpan;
         // One page more than the homes nearly always covers the overflow.
         long endPage = (toKey - 1) / pageKeySpan + 2;
@@ -206,6 +225,7 @@ final class IdLayout {
             for (int start = 0; start < length; start += PAGE_BYTES, page++) {
                 nextKey = verifyPage(bytes, start, name, page, fingerprint);
                 decodePage(bytes, start, getStartKey(page + 1), fromKey, toKey, into);
+                onPage.run();
                 if (nextKey >= toKey) {
                     return readCount;
                 }

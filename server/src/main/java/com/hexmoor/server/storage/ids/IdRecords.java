@@ -1,7 +1,6 @@
 package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.storage.SipHash;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ public interface IdRecords {
         Original matchRecord(long position, IdKey key, byte[] payload);
 
         /** Returns hasher's hash of the space and id that the operation at position claims. */
-        long hashRecordKey(long position, SipHash hasher);
+        long hashRecordKey(long position, IdHasher hasher);
 
         /** Returns whether the record at position is in a local file, and so can be matched even after maxPosition. */
         default boolean isOnDisk(long position) {

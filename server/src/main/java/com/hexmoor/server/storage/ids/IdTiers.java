@@ -38,6 +38,7 @@ final class IdTiers {
     private long filteredCount;
     private long removedCount;
     private boolean isEvicting;
+    private boolean hasUnverifiedRuns;
     private long version;
     private long mergedVersion;
 
@@ -59,6 +60,17 @@ final class IdTiers {
         cold.openRuns(manifest.coldRuns, directory);
         version2Hot.openRuns(manifest.version2HotRuns, directory);
         version2Cold.openRuns(manifest.version2ColdRuns, directory);
+        hasUnverifiedRuns = streamVersion2Runs().anyMatch(run -> !run.layout().hasFileId());
+        onChanged();
+    }
+
+    /** Returns the runs for {@link Version2RunVerifier}. They are not merged until {@link #markVerified}. */
+    List<IdRun> listUnverifiedRuns() {
+        return hasUnverifiedRuns ? streamVersion2Runs().toList() : List.of();
+    }
+
+    void markVerified() {
+        hasUnverifiedRuns = false;
         onChanged();
     }
 
@@ -141,7 +153,11 @@ final class IdTiers {
         for (IdRunList partition : openPartitions.tailMap(firstGrowingNumber).values()) {
             mergeRuns(partition.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), partition, partition);
         }
-        mergeVersion2Runs(spareBytes);
+        if (!hasUnverifiedRuns && !isMergingVersion2Runs()) {
+            mergeVersion2Runs(spareBytes);
+            rewriteVersion2Run(version2Hot, spareBytes);
+            rewriteVersion2Run(version2Cold, spareBytes);
+        }
         if (!isEvicting && cold.mergingRuns.isEmpty() && isColdMergeDue(spareBytes)) {
             mergeRuns(List.copyOf(cold.runs), cold, cold);
         }
@@ -157,7 +173,7 @@ final class IdTiers {
     /** Merges them into one hot run, or into one cold run once the filter is full. */
     private void mergeVersion2Runs(long spareBytes) {
         List<IdRun> inputs = new ArrayList<>(version2Hot.runs);
-        if (inputs.isEmpty() || !version2Hot.mergingRuns.isEmpty() || IdRunList.countBytes(inputs) > spareBytes) {
+        if (inputs.isEmpty() || IdRunList.countBytes(inputs) > spareBytes) {
             return;
         }
         if (!isEvicting && isFilterFull()) {
@@ -169,6 +185,25 @@ final class IdTiers {
         } else if (inputs.size() > 1) {
             mergeRuns(inputs, version2Hot, version2Hot);
         }
+    }
+
+    /** Gives the next verified run a file id, so that its pages identify it from then on. */
+    private void rewriteVersion2Run(IdRunList list, long spareBytes) {
+        for (IdRun run : list.runs) {
+            if (!isMergingVersion2Runs()
+                    && !run.layout().hasFileId()
+                    && run.layout().getByteCount() <= spareBytes) {
+                mergeRuns(List.of(run), list, list);
+            }
+        }
+    }
+
+    private boolean isMergingVersion2Runs() {
+        return !version2Hot.mergingRuns.isEmpty() || !version2Cold.mergingRuns.isEmpty();
+    }
+
+    private Stream<IdRun> streamVersion2Runs() {
+        return Stream.concat(version2Hot.runs.stream(), version2Cold.runs.stream());
     }
 
     private boolean isFilterFull() {

@@ -8,7 +8,6 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
-import com.hexmoor.server.storage.SipHash;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import java.util.ArrayList;
@@ -220,7 +219,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
             }
 
             @Override
-            public long hashRecordKey(long position, SipHash hasher) {
+            public long hashRecordKey(long position, IdHasher hasher) {
                 IdKey key = readKey(position);
                 return hasher.hashLongs(key.space(), key.high(), key.low());
             }

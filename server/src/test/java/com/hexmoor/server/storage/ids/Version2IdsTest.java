@@ -1,16 +1,17 @@
 package com.hexmoor.server.storage.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SipHash;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index that starts from files of format version 2, whose hash a client can invert. */
 class Version2IdsTest {
@@ -112,7 +114,6 @@ class Version2IdsTest {
     }
 
     @Test
-    @ExpectedFailure("the position of a stored id")
     void aPageOfAnEquallyLargeRunHidesNoId() {
         checkMisplacedPage(100);
     }
@@ -123,7 +124,6 @@ class Version2IdsTest {
     }
 
     @Test
-    @ExpectedFailure("the bytes of one check's collisions")
     void manyCollidingIdsStayWithinTheMemoryBudget() {
         checkCollisionMemory(8000);
     }
@@ -131,6 +131,160 @@ class Version2IdsTest {
     @Test
     void fewCollidingIdsStayWithinTheMemoryBudget() {
         checkCollisionMemory(100);
+    }
+
+    /** The ledgers share every transfer but one, and have equal entry counts on each page. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runOfALedgerWithSharedTransfersMakesNoRepeatFresh(boolean isHistoryArchived) {
+        List<IdKey> keys = createRandomKeys(2000);
+        IdIndexFixture fixture = openVersion2Index(keys, List.of());
+        IdIndexFixture other = openVersion2Index(replaceLastKey(keys), List.of());
+        String path = fixture.listFiles(".run").getFirst();
+        fixture.harness.restartAfterCrash();
+        fixture.harness.getDisk().replaceFile(path, other.harness.getDisk().readFile(path));
+        fixture.localHistoryPosition = isHistoryArchived ? keys.size() : 0;
+        fixture.openIndex(fixture.confirmed);
+
+        fixture.submit(keys.getLast());
+        assertThatThrownBy(fixture::awaitChecks).hasStackTraceContaining("other ids than the history");
+    }
+
+    @Test
+    void runWithTheContentOfAnotherOfItsLedgerMakesNoRepeatFresh() {
+        List<IdKey> keys = createRandomKeys(2000);
+        IdIndexFixture fixture = createClosedFixture(keys);
+        var manifest = new ByteWriter()
+                .writeVarint(2)
+                .writeBoolean(false)
+                .writeVarint(0)
+                .writeVarint(2);
+        for (String name : List.of("0000000000000001.run", "0000000000000002.run")) {
+            encodeVersion2Layout(writeVersion2File(fixture, name, keys.subList(0, 1000)), manifest.writeString(name));
+        }
+        // No cold runs and no uploads; then no sealed intervals and no summaries.
+        manifest.writeVarint(0)
+                .writeVarint(0)
+                .writeByte(0)
+                .writeVarint(PARTITION_POSITIONS)
+                .writeVarint(PARTITION_POSITIONS);
+        coverKeys(keys).encode(manifest.writeVarint(0).writeVarint(0));
+        fixture.openIndex(new IdIndexFixture.Checkpoint(manifest.writeVarint(0).toByteArray(), keys.size(), Set.of()));
+
+        fixture.submit(keys.getLast());
+        assertThatThrownBy(fixture::awaitChecks).hasStackTraceContaining("repeats position=");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealedPartitionOfAnotherLedgerMakesNoRepeatFresh(boolean wasSearched) {
+        List<IdKey> keys = createRandomKeys(2000);
+        IdIndexFixture fixture = createClosedFixture(keys);
+        var disk = fixture.harness.getDisk();
+        String prefix = IdIndexFixture.DIRECTORY + "/";
+        IdLayout layout = writeVersion2File(fixture, "partition.tmp", keys);
+        var file = new IdFile("partition.tmp", disk.open(prefix + "partition.tmp"));
+        var name = SealedName.create(1, PARTITION_POSITIONS, file, SealedName.PARTITION);
+        file.release();
+        disk.rename(prefix + file.name, prefix + name.text());
+        byte[] summary = new IdSummary(List.of(new IdSummary.Child(name, coverKeys(keys), layout))).encode();
+        try (var handle = disk.open(prefix + "summary.open-0")) {
+            handle.write(0, summary, 0, summary.length);
+        }
+        // No checks, runs or uploads.
+        var manifest =
+                new ByteWriter().writeVarint(2).writeInt(0).writeVarint(0).writeVarint(0);
+        coverKeys(keys).encode(manifest.writeVarint(PARTITION_POSITIONS).writeVarint(PARTITION_POSITIONS));
+        manifest.writeVarint(1).writeString("summary.open-0").writeVarint(0).writeVarint(0);
+        fixture.openIndex(new IdIndexFixture.Checkpoint(manifest.toByteArray(), keys.size(), Set.of()));
+        if (wasSearched) {
+            fixture.checkLookups(10);
+            assertThat(createRandomKeys(20)).allMatch(key -> fixture.lookUp(key) == IdIndex.NOT_FOUND);
+        }
+
+        writeVersion2File(fixture, name.text(), replaceLastKey(keys));
+        fixture.submit(keys.getLast());
+        assertThatThrownBy(fixture::awaitChecks)
+                .hasStackTraceContaining(wasSearched ? "belongs to another file" : "does not match its hash");
+    }
+
+    @Test
+    void verifiedRunIsRewrittenAndNotVerifiedAgain() {
+        IdIndexFixture fixture = openVersion2Index(createRandomKeys(2000), List.of());
+        assertThat(fixture.index.isVerifying()).isTrue();
+        createRandomKeys(200).forEach(fixture::submit);
+        fixture.harness.runFor(Scheduler.SECOND);
+        assertThat(fixture.pendingPositions).isEmpty();
+        fixture.completeCheckpoint();
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.index.isVerifying()).isFalse();
+        fixture.checkLookups(1);
+    }
+
+    /** With a heap of 4 MiB, the file of the collisions is replaced after 256 sets. */
+    @Test
+    void findsEveryIdOfManySetsOfCollidingIds() {
+        List<IdKey> keys = random.longs(800)
+                .boxed()
+                .flatMap(hash -> Stream.generate(() -> createKeyWithHash(hash)).limit(10))
+                .toList();
+        IdIndexFixture fixture = openVersion2Index(keys, List.of());
+        keys.forEach(fixture::submit);
+        fixture.checkLookups(7);
+    }
+
+    private List<IdKey> createRandomKeys(int keyCount) {
+        return Stream.generate(() -> createKeyWithHash(random.nextLong()))
+                .limit(keyCount)
+                .toList();
+    }
+
+    /** The new id has an adjacent key, and therefore the same page. */
+    private List<IdKey> replaceLastKey(List<IdKey> keys) {
+        IdKey last = keys.getLast();
+        IdKey other =
+                createKeyWithHash(HASH.hashKey(last.space(), last.high(), last.low()) ^ (1L << IdSource.KEY_SHIFT));
+        return Stream.concat(keys.stream().limit(keys.size() - 1), Stream.of(other))
+                .toList();
+    }
+
+    private static IdIntervals coverKeys(List<IdKey> keys) {
+        var histogram = new PartitionHistogram(256, KEYED_HASH, null);
+        keys.forEach(
+                key -> histogram.addId(IdKey.getDomain(key.space(), key.high(), key.low()), key.high(), key.low(), 1));
+        return IdIntervals.cover(histogram.listIntervals(), 1);
+    }
+
+    private static IdIndexFixture createClosedFixture(List<IdKey> keys) {
+        IdIndexFixture fixture = createFixture();
+        fixture.index.close();
+        keys.forEach(fixture::appendToLog);
+        return fixture;
+    }
+
+    /** Writes keys at the positions from 1 on. */
+    private static IdLayout writeVersion2File(IdIndexFixture fixture, String name, List<IdKey> keys) {
+        var buffer = new IdBuffer(keys.size());
+        for (IdKey key : keys) {
+            buffer.add(
+                    HASH.hashKey(key.space(), key.high(), key.low()),
+                    key.space(),
+                    key.high(),
+                    key.low(),
+                    buffer.getEntryCount() + 1);
+        }
+        var layout = new IdLayout(keys.size(), 1, PARTITION_POSITIONS, false, false, 0);
+        var file = new IdFile(name, fixture.harness.getDisk().open(IdIndexFixture.DIRECTORY + "/" + name));
+        for (var builder = new IdRunBuilder(layout, List.of(buffer)); !builder.isComplete(); ) {
+            builder.writeStep(file, new IdRunBuilder.Scratch(new IdEntries(), new ByteWriter(), 16));
+        }
+        file.release();
+        return layout;
+    }
+
+    private static void encodeVersion2Layout(IdLayout layout, ByteWriter out) {
+        out.writeVarint(layout.entryCount).writeVarint(layout.firstPosition).writeVarint(layout.lastPosition);
+        out.writeBoolean(false).writeVarint(layout.pageCount);
     }
 
     /** Overwrites a run of 100 ids, which is one page, with a run of otherIdCount other ids. */
