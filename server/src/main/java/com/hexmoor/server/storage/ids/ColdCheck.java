@@ -117,6 +117,10 @@ final class ColdCheck {
         return intervals.contains(IdKey.getDomain(key.space(), key.high(), key.low()), key.high(), key.low());
     }
 
+    boolean mayBeCold(IdView view) {
+        return view.mayBeCold(IdKey.getDomain(key.space(), key.high(), key.low()), key.high(), key.low());
+    }
+
     void addCandidate(long candidate) {
         candidates = Arrays.copyOf(candidates, candidates.length + 1);
         candidates[candidates.length - 1] = candidate;

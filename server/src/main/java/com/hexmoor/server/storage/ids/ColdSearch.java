@@ -62,7 +62,7 @@ final class ColdSearch {
             check.state = ColdCheck.State.SEARCH;
         }
         searchRuns(view.filteredRuns, select(checks, check -> check.mayBeFiltered));
-        searchRuns(view.coldRuns, select(checks, check -> check.isIn(view.coldIntervals)));
+        searchRuns(view.coldRuns, select(checks, check -> check.mayBeCold(view)));
         List<ColdCheck> sealed = select(checks, check -> check.isIn(view.sealedIntervals));
         for (IdFile file : view.openSummaries) {
             if (!sealed.isEmpty()) {

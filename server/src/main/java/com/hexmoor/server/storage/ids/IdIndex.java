@@ -127,7 +127,8 @@ public final class IdIndex {
         boolean isPreallocated = runtime.getCluster().settings().getInt("id_memory_percent", 0) > 0;
         filter = new IdFilter(limits.filterBytes(), isPreallocated);
         jobs = new IdRunJobs(directory, limits);
-        tiers = new IdTiers(directory, jobs, limits, filter.getMaxBitCount());
+        tiers = new IdTiers(
+                directory, jobs, new HotDomains(runtime, directory, limits), limits, filter.getMaxBitCount());
         Archive store = runtime.getArchive();
         archive = store == null ? null : new IdArchive(runtime, store, ledger, directory);
         sealedFiles = new SealedFiles(runtime, directory, archive);
@@ -431,6 +432,7 @@ public final class IdIndex {
         sealedFiles.close();
         directory.close();
         jobs.close();
+        tiers.hotDomains.close();
         partitions.close();
         directory.queue.releaseAfterTasks(view::release);
     }
@@ -466,8 +468,7 @@ public final class IdIndex {
         }
         // The view may be stale, but so is the filter: it drops keys only in a rebuild, which starts with a current
         // view.
-        boolean isCovered =
-                view.sealedIntervals.contains(domain, high, low) || view.coldIntervals.contains(domain, high, low);
+        boolean isCovered = view.sealedIntervals.contains(domain, high, low) || view.mayBeCold(domain, high, low);
         return isCovered || checks.hasLeader(hash, space, high, low) ? MAY_BE_UNFILTERED : FRESH;
     }
 
@@ -485,11 +486,15 @@ public final class IdIndex {
 
     private long runMaintenance(long nowNanos) {
         directory.queue.throwIfCorrupt();
+        tiers.hotDomains.queue.throwIfCorrupt();
         newClaimCount = 0;
         updateView();
         sealIfDue();
         buffers.startFlushIfDue();
-        tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()));
+        tiers.startMerges(
+                partitions.getNumber(buffers.getLatestPosition()),
+                partitions.getLocalIntervals(),
+                partitions.getVersion2Intervals());
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
         long deadlineNanos = Math.min(
                 rebuilder.doWork(nowNanos, getHotCount()),
@@ -505,6 +510,7 @@ public final class IdIndex {
                 || rebuilder.isRunning()
                 || buffers.isFlushing()
                 || partitions.isSealing()
+                || tiers.isEvicting()
                 || !jobs.isIdle()
                 || sealedFiles.isRoundRunning();
         return Math.min(deadlineNanos, sealedFiles.getNextRoundNanos());

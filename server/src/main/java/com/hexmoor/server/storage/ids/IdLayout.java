@@ -15,6 +15,9 @@ import java.util.Arrays;
 final class IdLayout {
     static final int PAGE_BYTES = 1024;
 
+    /** A tag and a position offset below this fit the widest field, which has 57 bits. */
+    static final long TAGGED_POSITION_LIMIT = 1L << (57 - IdSource.TAG_BITS);
+
     /** Decoding and encoding access whole longs, up to this many bytes past a page. */
     private static final int PADDING_BYTES = Long.BYTES;
 
@@ -49,11 +52,12 @@ final class IdLayout {
 
     /** Whether the keys are of the keyed hash, and not of {@link Version2Hash}. */
     final boolean isKeyed;
+
+    final boolean hasTags;
     /** Distinguishes this file's pages from those of another. */
     final int fingerprint;
 
     private final int fileId;
-    private final boolean hasTags;
     private final int valueShift;
     private final int valueBits;
 

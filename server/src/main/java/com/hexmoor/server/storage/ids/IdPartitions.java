@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.SettingConflictException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,14 @@ final class IdPartitions {
         for (int remaining = in.hasRemaining() ? in.readCount() : 0; remaining > 0; remaining--) {
             randomDomains.put(in.readLong(), in.readVarint());
         }
+        if (in.hasRemaining()) {
+            for (int remaining = in.readCount(); remaining > 0; remaining--) {
+                tiers.hotDomains.coldTags.set(in.readVarintAsInt());
+            }
+        } else if (!tiers.getColdRuns().isEmpty()) {
+            // Earlier releases evicted every domain.
+            tiers.hotDomains.markCold(localIntervals, new BitSet());
+        }
         if (manifest.isVersion2) {
             // A file has keys of one hash, so the open partitions start again without their runs.
             histograms.values().forEach(histogram -> extendLocalIntervals(histogram.listIntervals()));
@@ -93,6 +102,7 @@ final class IdPartitions {
     void encode(ByteWriter out, Runnable onEncoded) {
         out.writeVarint(partitionPositions).writeVarint(sealedPosition);
         IdCatalog current = catalog;
+        int[] coldTags = tiers.hotDomains.coldTags.stream().toArray();
         directory.queue.execute(
                 () -> {
                     current.encode(out);
@@ -103,6 +113,8 @@ final class IdPartitions {
                     out.writeVarint(randomDomains.size());
                     randomDomains.forEach(
                             (domain, lastNumber) -> out.writeLong(domain).writeVarint(lastNumber));
+                    out.writeVarint(coldTags.length);
+                    Arrays.stream(coldTags).forEach(out::writeVarint);
                 },
                 onEncoded);
     }
@@ -245,7 +257,7 @@ final class IdPartitions {
                             part.entryCount,
                             part.firstPosition,
                             part.lastPosition,
-                            number != LATE,
+                            part.lastPosition - part.firstPosition < IdLayout.TAGGED_POSITION_LIMIT,
                             true,
                             directory.createFileId()),
                     buffer.selectPositions(part.firstPosition, part.lastPosition),
@@ -314,28 +326,18 @@ final class IdPartitions {
                 writePartition(List.of());
             } else {
                 jobs.startMerge(
-                        createLayout(unorderedCount, directory.createFileId()),
-                        List.<IdSource>of(this::readUnordered),
+                        createLayout(unorderedCount, true, directory.createFileId()),
+                        runs.stream()
+                                .map(run -> run.selectTags(unorderedTags::get, jobs.scratch.rangePageCount()))
+                                .toList(),
                         run -> writePartition(List.of(run)));
-            }
-        }
-
-        private void readUnordered(long fromKey, long toKey, IdEntries into) {
-            for (IdRun run : runs) {
-                // The range is sized for the retained entries, which may be a tiny share.
-                long stepSpan = Math.min(toKey - fromKey, run.layout().getStartKey(jobs.scratch.rangePageCount()));
-                for (long key = fromKey; key < toKey; key += stepSpan) {
-                    int startIndex = into.count;
-                    run.readRange(key, Math.min(toKey, key + stepSpan), into);
-                    into.retainValues(startIndex, value -> unorderedTags.get((int) value & IdSource.TAG_MASK));
-                }
             }
         }
 
         /** The file holds the unordered ids too, so that it is equal on replicas that classify a domain differently. */
         private void writePartition(List<IdRun> unorderedRuns) {
             jobs.startMerge(
-                    createLayout(IdRunList.countEntries(runs), partitionFileId),
+                    createLayout(IdRunList.countEntries(runs), false, partitionFileId),
                     runs,
                     run -> directory.queue.execute(() -> addToCatalog(run), () -> {
                         directory.removeLiveFile(run.file());
@@ -371,8 +373,8 @@ final class IdPartitions {
             seal = null;
         }
 
-        private IdLayout createLayout(long entryCount, int fileId) {
-            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, false, true, fileId);
+        private IdLayout createLayout(long entryCount, boolean hasTags, int fileId) {
+            return new IdLayout(entryCount, lastPosition - partitionPositions + 1, lastPosition, hasTags, true, fileId);
         }
     }
 }

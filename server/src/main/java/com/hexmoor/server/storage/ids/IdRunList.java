@@ -17,6 +17,24 @@ final class IdRunList {
         return runs.stream().mapToLong(run -> run.layout().getByteCount()).sum();
     }
 
+    /** Returns the layout for entryCount of the entries of runs. With keepsTags, it has tags if that is possible. */
+    static IdLayout createMergedLayout(List<IdRun> runs, long entryCount, boolean keepsTags, int fileId) {
+        long firstPosition =
+                runs.stream().mapToLong(run -> run.layout().firstPosition).min().orElseThrow();
+        long lastPosition =
+                runs.stream().mapToLong(run -> run.layout().lastPosition).max().orElseThrow();
+        boolean hasTags = keepsTags
+                && runs.stream().allMatch(run -> run.layout().hasTags)
+                && lastPosition - firstPosition < IdLayout.TAGGED_POSITION_LIMIT;
+        return new IdLayout(
+                entryCount,
+                firstPosition,
+                lastPosition,
+                hasTags,
+                runs.getFirst().layout().isKeyed,
+                fileId);
+    }
+
     void openRuns(List<IdManifest.Run> stored, IdDirectory directory) {
         stored.forEach(run -> runs.add(new IdRun(directory.openLiveFile(run.name()), run.layout())));
     }

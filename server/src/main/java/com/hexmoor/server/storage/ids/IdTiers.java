@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.ids;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,6 +20,11 @@ final class IdTiers {
 
     private static final int UNPACED_RUN_COUNT = 32;
     private static final int BACKLOG_RUN_COUNT = 64;
+
+    /** The smallest domains may keep this fraction of the hot ids through an eviction. */
+    private static final int RETAINED_SHARE_DIVISOR = 4;
+
+    final HotDomains hotDomains;
 
     private final IdDirectory directory;
     private final IdRunJobs jobs;
@@ -42,9 +48,10 @@ final class IdTiers {
     private long version;
     private long mergedVersion;
 
-    IdTiers(IdDirectory directory, IdRunJobs jobs, IdLimits limits, long filterBitCount) {
+    IdTiers(IdDirectory directory, IdRunJobs jobs, HotDomains hotDomains, IdLimits limits, long filterBitCount) {
         this.directory = directory;
         this.jobs = jobs;
+        this.hotDomains = hotDomains;
         this.filterBitCount = filterBitCount;
         minRunEntryCount = limits.bufferEntryCount() / 16;
     }
@@ -106,6 +113,10 @@ final class IdTiers {
         return removedCount;
     }
 
+    boolean isEvicting() {
+        return isEvicting;
+    }
+
     boolean isMergeUrgent() {
         return filteredRuns.size() > UNPACED_RUN_COUNT;
     }
@@ -144,7 +155,7 @@ final class IdTiers {
     }
 
     /** Starts the merges that are due. Partitions before firstGrowingNumber are about to be sealed, and are left alone. */
-    void startMerges(long firstGrowingNumber) {
+    void startMerges(long firstGrowingNumber, IdIntervals localIntervals, IdIntervals version2Intervals) {
         if (mergedVersion == version) {
             return;
         }
@@ -154,24 +165,55 @@ final class IdTiers {
             mergeRuns(partition.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), partition, partition);
         }
         if (!hasUnverifiedRuns && !isMergingVersion2Runs()) {
-            mergeVersion2Runs(spareBytes);
+            mergeVersion2Runs(spareBytes, version2Intervals);
             rewriteVersion2Run(version2Hot, spareBytes);
             rewriteVersion2Run(version2Cold, spareBytes);
         }
         if (!isEvicting && cold.mergingRuns.isEmpty() && isColdMergeDue(spareBytes)) {
             mergeRuns(List.copyOf(cold.runs), cold, cold);
         }
-        List<IdRun> evictionInputs = selectEvictionInputs();
+        BitSet retainedTags = selectRetainedTags(localIntervals);
+        List<IdRun> evictionInputs =
+                selectEvictionInputs(retainedTags.isEmpty() ? 0 : HotDomains.countIds(localIntervals, retainedTags));
         if (evictionInputs.isEmpty() || IdRunList.countBytes(evictionInputs) > spareBytes) {
             mergeRuns(hot.selectMergeInputs(MERGE_RATIO, minRunEntryCount, spareBytes), hot, hot);
         } else if (hot.mergingRuns.isEmpty()) {
             isEvicting = true;
-            mergeRuns(evictionInputs, hot, cold);
+            hotDomains.markCold(localIntervals, retainedTags);
+            evictRuns(evictionInputs, retainedTags);
         }
     }
 
+    /** Returns none unless an eviction may be due, and the tags of the hot runs can be kept. */
+    private BitSet selectRetainedTags(IdIntervals localIntervals) {
+        if (isEvicting
+                || !isFilterFull()
+                || hot.runs.isEmpty()
+                || !IdRunList.createMergedLayout(hot.runs, 1, true, 0).hasTags) {
+            return new BitSet();
+        }
+        return hotDomains.selectRetainedTags(
+                localIntervals, filterBitCount / EVICTION_BITS_PER_KEY / RETAINED_SHARE_DIVISOR);
+    }
+
+    /** Replaces inputs by one cold run, and by one hot run of the hot entries with retainedTags. */
+    private void evictRuns(List<IdRun> inputs, BitSet retainedTags) {
+        if (retainedTags.isEmpty()) {
+            mergeRuns(inputs, hot, cold);
+            return;
+        }
+        markMerging(inputs, hot, cold);
+        List<IdSource> evicted = inputs.stream()
+                .map(run -> hot.runs.contains(run)
+                        ? run.selectTags(tag -> !retainedTags.get(tag), jobs.scratch.rangePageCount())
+                        : run)
+                .toList();
+        hotDomains.startExtraction(
+                List.copyOf(hot.runs), retainedTags, retained -> startMerge(inputs, evicted, retained, hot, cold));
+    }
+
     /** Merges them into one hot run, or into one cold run once the filter is full. */
-    private void mergeVersion2Runs(long spareBytes) {
+    private void mergeVersion2Runs(long spareBytes, IdIntervals intervals) {
         List<IdRun> inputs = new ArrayList<>(version2Hot.runs);
         if (inputs.isEmpty() || IdRunList.countBytes(inputs) > spareBytes) {
             return;
@@ -181,6 +223,7 @@ final class IdTiers {
                 inputs.addAll(version2Cold.runs);
             }
             isEvicting = true;
+            hotDomains.markCold(intervals, new BitSet());
             mergeRuns(inputs, version2Hot, version2Cold);
         } else if (inputs.size() > 1) {
             mergeRuns(inputs, version2Hot, version2Hot);
@@ -222,9 +265,10 @@ final class IdTiers {
     }
 
     /** Returns the hot runs and the newer cold runs if the filter is full, and otherwise none. */
-    private List<IdRun> selectEvictionInputs() {
+    private List<IdRun> selectEvictionInputs(long retainedCount) {
+        long evictedCount = IdRunList.countEntries(hot.runs) - retainedCount;
         List<IdRun> inputs = new ArrayList<>();
-        if (!isEvicting && isFilterFull() && 3 * IdRunList.countEntries(hot.runs) >= filteredCount) {
+        if (!isEvicting && isFilterFull() && 3 * evictedCount >= filteredCount - retainedCount) {
             inputs.addAll(hot.runs);
             cold.runs.stream()
                     .skip(1)
@@ -239,21 +283,28 @@ final class IdTiers {
         if (inputs.isEmpty()) {
             return;
         }
+        markMerging(inputs, source, target);
+        startMerge(inputs, inputs, List.of(), source, target);
+    }
+
+    private static void markMerging(List<IdRun> inputs, IdRunList source, IdRunList target) {
         inputs.forEach(run -> (source.runs.contains(run) ? source : target).mergingRuns.add(run));
-        var layout = new IdLayout(
-                IdRunList.countEntries(inputs),
-                inputs.stream()
-                        .mapToLong(run -> run.layout().firstPosition)
-                        .min()
-                        .orElseThrow(),
-                inputs.stream()
-                        .mapToLong(run -> run.layout().lastPosition)
-                        .max()
-                        .orElseThrow(),
-                openPartitions.containsValue(target),
-                inputs.getFirst().layout().isKeyed,
+    }
+
+    /** Replaces inputs by a run of entries in target, and by retainedRuns, which hold their other entries, in source. */
+    private void startMerge(
+            List<IdRun> inputs,
+            List<? extends IdSource> entries,
+            List<IdRun> retainedRuns,
+            IdRunList source,
+            IdRunList target) {
+        IdLayout layout = IdRunList.createMergedLayout(
+                inputs,
+                IdRunList.countEntries(inputs) - IdRunList.countEntries(retainedRuns),
+                target == hot || openPartitions.containsValue(target),
                 directory.createFileId());
-        jobs.startMerge(layout, inputs, merged -> {
+        jobs.startMerge(layout, entries, merged -> {
+            source.runs.addAll(0, retainedRuns);
             int index = target.runs.indexOf(inputs.getLast());
             target.runs.add(index < 0 ? target.runs.size() : index, merged);
             for (IdRunList list : List.of(source, target)) {

@@ -1,6 +1,7 @@
 package com.hexmoor.server.storage.ids;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -10,11 +11,12 @@ final class IdView {
     final long sealedPosition;
     final List<IdRun> filteredRuns;
     final List<IdRun> coldRuns;
-    final IdIntervals coldIntervals;
     final IdIntervals sealedIntervals;
     final List<IdFile> openSummaries;
     final List<IdFile> files = new ArrayList<>();
 
+    private final IdIntervals coldIntervals;
+    private final BitSet coldTags;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     IdView(IdTiers tiers, IdPartitions partitions) {
@@ -23,12 +25,18 @@ final class IdView {
         filteredRuns = tiers.getFilteredRuns();
         coldRuns = tiers.getColdRuns();
         coldIntervals = coldRuns.isEmpty() ? IdIntervals.EMPTY : partitions.getLocalIntervals();
+        coldTags = (BitSet) tiers.hotDomains.coldTags.clone();
         sealedIntervals = partitions.getCatalog().intervals();
         openSummaries = partitions.getCatalog().openSummaries();
         filteredRuns.forEach(run -> files.add(run.file()));
         coldRuns.forEach(run -> files.add(run.file()));
         files.addAll(openSummaries);
         files.forEach(IdFile::retain);
+    }
+
+    /** Returns false if the cold runs certainly lack the id. */
+    boolean mayBeCold(long domain, long high, long low) {
+        return coldIntervals.contains(domain, high, low) && coldTags.get(IdKey.getTag(domain));
     }
 
     void retain() {

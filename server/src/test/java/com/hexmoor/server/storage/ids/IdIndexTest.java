@@ -91,13 +91,58 @@ class IdIndexTest {
     }
 
     @Test
-    @ExpectedFailure("cold checks beside another principal")
     void onePrincipalsIdsCostAnotherNoColdChecks() {
         long ownCheckCount = countChecksAfterOtherIds(0);
         assertThat(ownCheckCount).isLessThan(10);
         assertThat(countChecksAfterOtherIds(100_000))
                 .as("cold checks beside another principal")
                 .isLessThan(10);
+    }
+
+    @Test
+    @ExpectedFailure("cold checks of a large principal")
+    void onePrincipalsIdsCostALargeOneNoColdChecks() {
+        assertThat(countChecksOfLargePrincipal(0)).isLessThan(10);
+        assertThat(countChecksOfLargePrincipal(50_000))
+                .as("cold checks of a large principal")
+                .isLessThan(10);
+    }
+
+    /** Principals of many sizes are evicted one after another, and the smallest never. */
+    @Test
+    void findsRetainedAndEvictedIdsThroughPowerLosses() {
+        var fixture =
+                new IdIndexFixture(8, 32 << 10, Map.of("id_partition_positions", "1024", "id_buffer_entries", "256"));
+        for (int round = 0; round < 12; round++) {
+            for (int step = 0; step < 40; step++) {
+                for (int count = 0; count < 100; count++) {
+                    long principal = 10L + Long.numberOfTrailingZeros(fixture.random.nextLong());
+                    fixture.submit(
+                            IdPattern.createKey(principal, fixture.random.nextLong(), fixture.random.nextLong()));
+                }
+                fixture.runRandomStep(IdPattern.MIXED, 80);
+            }
+            fixture.restartAfterPowerLoss();
+        }
+        fixture.checkLookups(1);
+        assertThat(fixture.index.getStatistics().coldCount()).isPositive();
+        long previousCount = fixture.index.getStatistics().checkCount();
+        for (int count = 0; count < 100; count++) {
+            fixture.submit(IdPattern.createKey(18, fixture.random.nextLong(), fixture.random.nextLong()));
+        }
+        fixture.awaitChecks();
+        assertThat(fixture.index.getStatistics().checkCount() - previousCount).isLessThan(10);
+    }
+
+    /** Returns the cold checks of the last 1,000 of one principal's 8,000 random ids. */
+    private static long countChecksOfLargePrincipal(int otherIdCount) {
+        var fixture =
+                new IdIndexFixture(2, 64 << 10, Map.of("id_partition_positions", "4096", "id_buffer_entries", "1024"));
+        for (int round = 0; round < 7; round++) {
+            countChecksOfNewIds(fixture);
+        }
+        fixture.submitSteadily(IdPattern.RANDOM, otherIdCount);
+        return countChecksOfNewIds(fixture);
     }
 
     /** Returns the cold checks of one principal's 2,000 random ids, which precede and follow those of another. */
