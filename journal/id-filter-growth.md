@@ -1,18 +1,21 @@
-# The memory check passed only with a local default (open)
+# The memory check passed only with a local default
 
-**Found by.** A model's independent review of the tests' history.
+**Found by** a model's independent review of the tests' history.
 
 **How it showed.** `stalled-ledger` allows 2% growth. With the id budget of `init` it [had measured 7.2%](stalled-ledgers.md), and it passed
-once `89d0572` gave local clusters a budget that is allocated at start.
+once `89d0572` gave local clusters a budget that is allocated at start. The scenario now leaves `id_memory_percent` unset again.
 
-**Cause.** By default the id filters grow as ids arrive, up to their budget. The stall does not cause that growth.
+**Cause.** By default the id filters grew as ids arrived, for hours. The stall did not cause that growth.
 
-**The check.** `stalled-ledger` and `steady-load` again leave `id_memory_percent` unset, unless `--id-memory-percent` is given.
+**Fix.** Ids never expire, so a filter must grow, lose precision, or take its budget early. It now opens at the size that its keys need, and the background thread
+then brings each page to the budget, whatever the load. The default of 33% is unchanged.
 
-One short run on a loaded machine (100 s at 20,000/s, 1 million accounts) then missed the limit: resident memory grew 2.2%, and one zone's
-live heap 3.6%, or 37 MiB. The filters of all nodes grew by only 6 MiB in that interval, so they are not the whole cause. The rest was not identified.
+**Rejected, by reasoning.** Allocating the default before the replica opens, like a configured budget, would make every start touch up to 8 GB first.
 
-**Why it is open.** Ids never expire, so a filter must grow, lose precision, or be allocated at start. The last was not tried: a local cluster
-from 1.0.0 has no such setting and would allocate gigabytes after its upgrade.
+**Measured.** One run of `stalled-ledger --rate 20000 --accounts 1000000 --ledger-nodes 2 --set heap_mebibytes=1500`, for 600 s on a loaded machine, met every check.
+The filters stayed at 2,321 MiB. Resident memory grew 0.9%, or 105 MiB, and one zone's live heap 0.6%, or 9 MiB. The filters also enlarge the base of those percentages.
+The scenario's default size was not run.
 
-**Test.** `IdMemoryTest.defaultBudgetKeepsMemoryLevel` is an expected failure. Its control sets the budget.
+**Cost.** An idle ledger node holds about a quarter of its heap. A local cluster from an earlier release that lacks the setting does too, which the changelog says.
+
+**Test.** `IdMemoryTest.defaultBudgetKeepsMemoryLevel`.

@@ -7,8 +7,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| Id files of format version 2 | A snapshot could copy a run with a misplaced page, and one ledger could take a repeated FX transfer for fresh. |
-| `Version1History` | The migration checks neither the order of positions nor a segment's identity, and does not compare its result with the old checkpoint. |
 
 ## Possible crash or hang
 
@@ -31,4 +29,3 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 None was run.
 
-- An interrupted conversion of a version 2 catalog may never resume.

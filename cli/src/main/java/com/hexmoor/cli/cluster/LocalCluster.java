@@ -63,8 +63,8 @@ public final class LocalCluster {
     }
 
     /**
-     * A local cluster reserves no heap, so growing id filters would take memory from other programs for hours. A budget that
-     * is set is allocated at start. Heaps of a chosen size keep the larger default; see journal/stalled-ledgers.md.
+     * The id filters take their whole budget, and the heaps of a local cluster are only limits on a machine that other programs
+     * share. Heaps of a chosen size keep the larger default; see journal/stalled-ledgers.md.
      */
     private static Settings addDefaultIdBudget(Settings settings) {
         return settings.values().containsKey("id_memory_percent")
