@@ -12,3 +12,9 @@ needs more has missed the deadline. No result was wrong, and only faster lookups
 
 **Test.** `OldRetryTest.retriesFromARemoteArchiveMeetTheAuditsDeadline` is an expected failure. It requires the same rate for 1,500 retries
 from a simulated archive with an assumed 20 ms a call, so it is a model of the miss and no measurement. Its control has no latency.
+
+## Why it stays open
+
+Only speed work can meet the deadline, so the deadline stays and the miss is recorded. An exact answer for an archived ordered id needs two reads in turn from the archive, its
+id page and its record, and one replica makes at most 12 such reads for lookups at once. The rate can rise only with more parallel or larger reads, or with lookups
+spread over the replicas. Every retry gets its right result.

@@ -12,8 +12,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| [Admission with a lost ledger](waiting-work-admission.md) | A pipeline of transfers that each spend the previous credit can pass the probe, and a chain from a stall's first 200 ms has no limit. Either could pause a node. |
-| `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. A check also waits if its account's undecided amounts sum to 2^63 or more. |
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |

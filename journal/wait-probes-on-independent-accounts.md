@@ -14,12 +14,19 @@ the balance included it. An account whose debits in a second exceeded its balanc
 2. `StalledAccounts` finds the accounts of the operations that have been undecided for 200 ms, and of newer ones that wait for those. A probe checks only these accounts.
 
 Age alone was rejected, by reasoning: a transfer that is cleared behind a young operation which then stalls is young itself, so the backlog could sustain its own growth. For 1 s
-after any operation stalls, a probe therefore checks every account with an undecided operation, as before.
+after any operation stalls, a probe at first therefore checked every account with an undecided operation. That refused healthy transfers on a ledger with much free
+heap. [Strict probes](waiting-work-past-the-probe.md) replaced it, and apply only near the heap's limit.
 
 **Cost.** One branch for each plan while nothing is reserved. A probed replica scans its operations in flight for each probe, and its stalled backlog about once a second.
-After a second without a new stall, a probe overlooks an operation that stalls on another ledger for 200 ms, in which only the heap credit limits the operations behind it.
 
-**What is left.** In the second after a stall, a check that depends on a healthy transfer in flight is still refused on a saturated ledger.
+**Tests.** `NeedlessRefusalTest.saturatedLedgerTakesFundedTransfersWhoseSumExceedsTheBalance` failed before the fix. `WaitProbeTest` covers each rule; its
+`operationInFlightCausesNoWaitJustAfterAnotherStalls` failed before the strict probes. The first runs of the process test after the fix refused none of 20,100 transfers, and none of 20,520 with a ledger saturated by its heap.
 
-**Tests.** `NeedlessRefusalTest.saturatedLedgerTakesFundedTransfersWhoseSumExceedsTheBalance` failed before the fix. `WaitProbeTest` covers each rule, and has an expected failure for
-what is left. The first runs of the process test after the fix refused none of 20,100 transfers, and none of 20,520 with a ledger saturated by its heap.
+## Why it stays open
+
+A strict probe refuses a transfer that only one in flight funds, although that one may be healthy. It also refuses one that would be rejected, or has a condition with a
+maximum. Whether an operation in flight will stall depends on faults that have not happened yet, and a sequenced operation cannot be withdrawn. A node without heap
+for that case must therefore refuse, or risk a pause of all its ledgers. Probes are strict from 78% of the budget for a second after a new stall, and from 88% always.
+The retry commits once its funds are decided. Holding it on the gateway instead would delay its connection's later transfers, and was not tried.
+
+`LostLedgerBacklogTest.fullNodeTakesATransferFundedByOneInFlightJustAfterAStall` is expected to fail.

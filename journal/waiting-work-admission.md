@@ -33,9 +33,7 @@ all debits of a saturated ledger. A probed operation waits one more round trip. 
 transfers on a node with 256 MiB and 95,000 with 2.2 GiB, divided among the gateways. When it runs out before a loss is noticed, a connection's later operations wait
 for up to 0.6 s, and the rest of the burst is refused. A lost ledger's own credit is not renewed: with the minimum budget of 8 MiB it took 7,840 of 8,000 transfers.
 
-**What is left, by reading.** A probe cannot see an admitted operation that is not yet executed. An unbroken pipeline of transfers, each of which spends the previous one's
-credit, can thus pass it. A chain that starts in the 200 ms before a stall is detected is not limited either. Both use the accounts' free heap first, and then pause the node. We did not
-reproduce either.
+**What was left.** [Three kinds of waiting work](waiting-work-past-the-probe.md) still had no limit.
 
 **Tests.** `LostLedgerBacklogTest`, whose six cases each failed before their fix. The process test now holds, with 2,916 payouts waiting and the others refused.
 

@@ -39,6 +39,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class LedgerEngine {
     private final AccountCaptures captures;
     private final StalledAccounts stalledAccounts;
     private final WaitPredictor predictor;
+    private final WaitPredictor strictPredictor;
 
     private final int ledger;
     private final History history;
@@ -92,13 +94,19 @@ public final class LedgerEngine {
         captures = new AccountCaptures(accounts, graph);
         stalledAccounts = new StalledAccounts(graph);
         predictor = new WaitPredictor(ledger, accounts, stalledAccounts);
+        strictPredictor = new WaitPredictor(ledger, accounts, null);
         applier = new ResultApplier(graph, recorder, history);
 
         publisher = new ChainPublisher(graph);
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
-        var runner =
-                new PlanRunner(accounts, graph, new Decider(graph, recorder, history), recorder, history, predictor);
+        var runner = new PlanRunner(
+                accounts,
+                graph,
+                new Decider(graph, recorder, history),
+                recorder,
+                history,
+                List.of(predictor, strictPredictor));
         var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
@@ -204,6 +212,16 @@ public final class LedgerEngine {
         return operation -> predictor.predictWait(operation, nowNanos);
     }
 
+    /** Returns {@link WaitPredictor#predictWait} of a strict predictor. */
+    public boolean predictWaitStrictly(Operation operation, long nowNanos) {
+        return strictPredictor.predictWait(operation, nowNanos);
+    }
+
+    /** Returns whether an operation stalled in the second before the last {@link #startWaitProbe}. */
+    public boolean hasRecentStall() {
+        return stalledAccounts.hasRecentStall();
+    }
+
     public long getStateHash() {
         return accounts.getHash() + recorder.outcomeHash.getTotal();
     }
@@ -248,7 +266,7 @@ public final class LedgerEngine {
     }
 
     /** See {@link ChainPublisher#setMaxNewEntryBytes}. */
-    public void setMaxNewChainBytes(long maxBytes) {
+    public void setMaxNewChainBytes(LongSupplier maxBytes) {
         publisher.setMaxNewEntryBytes(maxBytes);
     }
 
@@ -309,6 +327,7 @@ public final class LedgerEngine {
         long deadline = graph.rescanIfDue(nowNanos);
         graph.drain();
         predictor.expireReservations(nowNanos);
+        strictPredictor.expireReservations(nowNanos);
         stalledAccounts.samplePosition(getCursor().position(), nowNanos);
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;

@@ -51,6 +51,7 @@ final class AdmissionControl {
     private long relayOutageNanos;
     private long lastAppliedReportNanos;
     private long stallEndNanos;
+    private long creditRenewalCount;
     private boolean isSequencerSlow;
     private @Nullable RefusalCause sequencerRefusal;
 
@@ -168,13 +169,18 @@ final class AdmissionControl {
         }
     }
 
-    /** Notes that every operation admitted so far has been passed to the sequencer client. */
-    void onChunkAppended() {
+    /** Notes that every operation admitted so far has been passed to the sequencer client, and returns that chunk's heap charges. */
+    List<UnreportedUsage.ChunkUnits> onChunkAppended() {
         long nowNanos = runtime.getNanoTime();
         openings.onChunkAppended(nowNanos);
+        var heapCharges = new ArrayList<UnreportedUsage.ChunkUnits>();
         for (LedgerGate gate : gates) {
-            gate.unreportedBytes.onChunkAppended(nowNanos);
+            UnreportedUsage.ChunkUnits charge = gate.unreportedBytes.onChunkAppended(nowNanos);
+            if (charge != null) {
+                heapCharges.add(charge);
+            }
         }
+        return heapCharges;
     }
 
     /** Counts an operation of submission as answered with outcome. */
@@ -198,6 +204,11 @@ final class AdmissionControl {
             }
         }
         return null;
+    }
+
+    /** Returns how often a saturated ledger's report has freed the credit of operations that may still be undecided. */
+    long getCreditRenewalCount() {
+        return creditRenewalCount;
     }
 
     long getOperationsInFlight() {
@@ -301,8 +312,10 @@ final class AdmissionControl {
                 / 1e6;
         double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
         for (LedgerGate gate : gates) {
+            long chargedBytes = gate.unreportedBytes.getCount();
             gate.unreportedBytes.removeReported(
                     gate.credit.isKnown() ? gate.credit.position() : Long.MAX_VALUE, nowNanos);
+            creditRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
             double limit = window.computeLimit(gate.backlogMillis);
             gate.costLimit = allowance
                     + (gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit);

@@ -156,6 +156,9 @@ final class OutcomeTracker {
         long position = chunk.getPosition(index);
         Submission submission = chunk.removeEntry(index);
         admission.completeOperation(submission, outcome);
+        if (chunk.isAnswered()) {
+            chunk.heapCharges.forEach(UnreportedUsage.ChunkUnits::releaseUnits);
+        }
         latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
         outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
         boolean isDuplicate = Outcome.isDuplicate(outcome);
@@ -263,6 +266,7 @@ final class OutcomeTracker {
     }
 
     private void failEntry(TrackedChunk chunk, int index, Reply.Failure failure) {
+        chunk.heapCharges = List.of();
         Submission submission = chunk.removeEntry(index);
         admission.abandonOperation(submission);
         output.addError(

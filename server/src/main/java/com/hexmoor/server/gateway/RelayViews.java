@@ -243,6 +243,8 @@ final class RelayViews {
         IdStatus ids = IdStatus.NONE;
         boolean silent = true;
         HeapCredit credit = HeapCredit.UNKNOWN;
+        // A saturated replica's credit is only for operations that a probe has cleared.
+        boolean isCreditSaturated = false;
         ClusterHealth.Load fullest = ClusterHealth.Load.NONE;
         ClusterHealth.Ledger leastSaturated = null;
         List<Integer> liveNodes = List.of();
@@ -256,7 +258,10 @@ final class RelayViews {
                 backlogMillis =
                         Math.clamp((long) view.load().backlogMillis() + report.relayLagMillis, 0, backlogMillis);
                 fullest = view.load().freeAccountCount() < fullest.freeAccountCount() ? view.load() : fullest;
-                credit = view.credit().position() > credit.position() ? view.credit() : credit;
+                if (view.credit().position() > credit.position()) {
+                    credit = view.credit();
+                    isCreditSaturated = view.saturated();
+                }
                 ids = ids.mergeWith(view.load().ids());
                 if (leastSaturated == null || rankSaturation(view) < rankSaturation(leastSaturated)) {
                     leastSaturated = view;
@@ -266,7 +271,7 @@ final class RelayViews {
         return new ClusterHealth.Ledger(
                 available,
                 available ? lagMillis : 0,
-                leastSaturated != null && leastSaturated.saturated(),
+                isCreditSaturated || (leastSaturated != null && leastSaturated.saturated()),
                 leastSaturated == null ? List.of() : leastSaturated.saturatedAccounts(),
                 liveNodes,
                 new ClusterHealth.Load(

@@ -229,9 +229,10 @@ final class SubmissionHandler {
 
     private void appendChunk() {
         long sequenceNumber = sequencer.appendChunk(chunkTokens, records.getArray(), 0, records.getLength());
-        tracker.addChunk(openChunk.buildChunk(sequenceNumber));
+        TrackedChunk chunk = openChunk.buildChunk(sequenceNumber);
+        chunk.heapCharges = admission.onChunkAppended();
+        tracker.addChunk(chunk);
         records.clear();
-        admission.onChunkAppended();
         long nowNanos = runtime.getNanoTime();
         for (int index = 0; index < arrivals.size(); index += 2) {
             gatewayDurations.recordDuration(nowNanos - arrivals.getLong(index), arrivals.getLong(index + 1));

@@ -3,6 +3,7 @@ package com.hexmoor.server.gateway;
 import com.hexmoor.protocol.codec.Operation;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class TrackedChunk {
     long firstFetchNanos;
     long nextFetchNanos = Long.MAX_VALUE;
     int fetchCount;
+
+    /** Released with the last outcome. It is empty once an operation has been answered without one, and so may still wait. */
+    List<UnreportedUsage.ChunkUnits> heapCharges = List.of();
 
     /** Null where the operation has been answered. */
     private @Nullable Submission[] submissions;

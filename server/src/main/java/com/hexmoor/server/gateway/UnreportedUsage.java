@@ -2,16 +2,33 @@ package com.hexmoor.server.gateway;
 
 import com.hexmoor.server.sequencer.SequencerClient;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the units of a replica's resource that this gateway has admitted, and that no report reflects yet. */
 final class UnreportedUsage {
-    private record Appended(long unitCount, long appendNanos) {}
+    /** The units of one chunk. */
+    final class ChunkUnits {
+        private final long appendNanos;
+        private long unitCount;
 
-    private record Placed(long unitCount, long maxPosition) {}
+        /** Once the chunk is placed, none of its positions exceeds this. */
+        private long maxPosition;
+
+        private ChunkUnits(long unitCount, long appendNanos) {
+            this.unitCount = unitCount;
+            this.appendNanos = appendNanos;
+        }
+
+        /** Stops counting the units. Further calls have no effect. */
+        void releaseUnits() {
+            totalCount -= unitCount;
+            unitCount = 0;
+        }
+    }
 
     private final SequencerClient sequencer;
-    private final ArrayDeque<Appended> appended = new ArrayDeque<>();
-    private final ArrayDeque<Placed> placed = new ArrayDeque<>();
+    private final ArrayDeque<ChunkUnits> appended = new ArrayDeque<>();
+    private final ArrayDeque<ChunkUnits> placed = new ArrayDeque<>();
     private long openChunkCount;
     private long totalCount;
 
@@ -28,21 +45,26 @@ final class UnreportedUsage {
         totalCount += unitCount;
     }
 
-    void onChunkAppended(long nowNanos) {
-        if (openChunkCount > 0) {
-            appended.add(new Appended(openChunkCount, nowNanos));
-            openChunkCount = 0;
+    /** Returns null if the chunk has no units. */
+    @Nullable
+    ChunkUnits onChunkAppended(long nowNanos) {
+        if (openChunkCount == 0) {
+            return null;
         }
+        appended.add(new ChunkUnits(openChunkCount, nowNanos));
+        openChunkCount = 0;
+        return appended.getLast();
     }
 
     /** Drops the units of the operations at or before reportedPosition. */
     void removeReported(long reportedPosition, long nowNanos) {
         long oldestUnplacedNanos = nowNanos - sequencer.getUnplacedAgeNanos(nowNanos);
         while (!appended.isEmpty() && appended.getFirst().appendNanos < oldestUnplacedNanos) {
-            placed.add(new Placed(appended.removeFirst().unitCount, sequencer.getCommittedPosition()));
+            placed.add(appended.removeFirst());
+            placed.getLast().maxPosition = sequencer.getCommittedPosition();
         }
         while (!placed.isEmpty() && placed.getFirst().maxPosition <= reportedPosition) {
-            totalCount -= placed.removeFirst().unitCount;
+            placed.removeFirst().releaseUnits();
         }
     }
 }

@@ -29,11 +29,19 @@ final class WaitProbes {
     private static final int MAX_REQUEST_COUNT = 16_384;
 
     /** The answers for the items of one frame, by item index. */
-    static final class Probe {
+    final class Probe {
         private final BitSet probedItems = new BitSet();
         private final BitSet waitingItems = new BitSet();
+
+        /** The items that would wait on some ledger if an operation in flight stalled. */
+        private final BitSet uncertainItems = new BitSet();
+
+        /** The items of which some ledger has no heap for that case. */
+        private final BitSet strictItems = new BitSet();
         /** The ledgers that have yet to answer. */
         private final byte[] pendingCounts;
+
+        private final long creditRenewalCount = admission.getCreditRenewalCount();
 
         private long expiryNanos;
 
@@ -41,8 +49,17 @@ final class WaitProbes {
             pendingCounts = new byte[itemCount];
         }
 
+        private boolean mayWait(int itemIndex) {
+            return waitingItems.get(itemIndex) || (uncertainItems.get(itemIndex) && strictItems.get(itemIndex));
+        }
+
+        /** A replica clears uncertain items only for one credit, because all of them may stall. */
         private boolean coversItem(int itemIndex, long nowNanos) {
-            return nowNanos < expiryNanos && probedItems.get(itemIndex);
+            return nowNanos < expiryNanos
+                    && probedItems.get(itemIndex)
+                    && (!uncertainItems.get(itemIndex)
+                            || mayWait(itemIndex)
+                            || creditRenewalCount == admission.getCreditRenewalCount());
         }
     }
 
@@ -72,13 +89,13 @@ final class WaitProbes {
         Probe probe = frame.probe;
         return probe != null
                 && probe.coversItem(frame.nextItemIndex, nowNanos)
-                && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.waitingItems.get(frame.nextItemIndex));
+                && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
     }
 
     /** Returns whether the next item of frame is known not to wait. */
     static boolean isCleared(QueuedFrame frame, long nowNanos) {
         Probe probe = frame.probe;
-        return probe != null && hasAnswer(frame, nowNanos) && !probe.waitingItems.get(frame.nextItemIndex);
+        return probe != null && hasAnswer(frame, nowNanos) && !probe.mayWait(frame.nextItemIndex);
     }
 
     /** Unless a probe covers the next item of connection, probes its frame and each later one that has no valid probe. */
@@ -104,8 +121,16 @@ final class WaitProbes {
     void onWaits(ByteReader message) {
         Request request = requests.remove(message.readVarint());
         if (request != null) {
-            request.probe.waitingItems.or(BitSet.valueOf(message.readSizedBytes()));
-            request.items.stream().forEach(itemIndex -> request.probe.pendingCounts[itemIndex]--);
+            Probe probe = request.probe;
+            probe.waitingItems.or(BitSet.valueOf(message.readSizedBytes()));
+            // A replica of an earlier build omits these fields.
+            if (message.hasRemaining()) {
+                probe.uncertainItems.or(BitSet.valueOf(message.readSizedBytes()));
+                if (message.readBoolean()) {
+                    probe.strictItems.or(request.items);
+                }
+            }
+            request.items.stream().forEach(itemIndex -> probe.pendingCounts[itemIndex]--);
         }
     }
 

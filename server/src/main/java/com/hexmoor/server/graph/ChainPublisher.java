@@ -2,6 +2,7 @@ package com.hexmoor.server.graph;
 
 import com.hexmoor.server.wire.ResultStream;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 
 /**
  * Publishes what a replica's graph knows about its undecided operations: the settled reads, and for each account with
@@ -17,7 +18,7 @@ public final class ChainPublisher {
     private final BitSet neededTags = new BitSet();
 
     private long linkCount;
-    private long maxOrderedLegCount = Long.MAX_VALUE;
+    private LongSupplier maxNewEntryBytes = () -> Long.MAX_VALUE;
 
     public ChainPublisher(DependencyGraph graph) {
         this.graph = graph;
@@ -32,8 +33,8 @@ public final class ChainPublisher {
      * Limits the heap of the entries that one publication's new chains create. An account that exceeds it gets no chain, and the
      * replica settles its checks alone.
      */
-    public void setMaxNewEntryBytes(long maxBytes) {
-        maxOrderedLegCount = maxBytes / QueuePool.ENTRY_BYTES;
+    public void setMaxNewEntryBytes(LongSupplier maxBytes) {
+        maxNewEntryBytes = maxBytes;
     }
 
     /** Makes the next publication complete, for a receiver that starts with no reads and no chains. */
@@ -63,7 +64,8 @@ public final class ChainPublisher {
             QueueTracker tracker = graph.pool.trackers.get(index);
             if (tracker.unsettledCount > 0
                     && tracker.queue.unorderedCount > 0
-                    && legCount + tracker.queue.unorderedCount <= maxOrderedLegCount) {
+                    && legCount + tracker.queue.unorderedCount
+                            <= maxNewEntryBytes.getAsLong() / QueuePool.ENTRY_BYTES) {
                 neededTags.set(tracker.queue.tag);
                 legCount += tracker.queue.unorderedCount;
             }

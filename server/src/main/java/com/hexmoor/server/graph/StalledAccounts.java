@@ -8,8 +8,8 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Separates the accounts with stalled operations from those whose undecided operations are only in flight. It does so only while
- * no operation has stalled recently, because until then newer operations are likely to stall too. None of this affects an outcome.
+ * Separates the accounts with stalled operations from those whose undecided operations are only in flight. None of this affects an
+ * outcome.
  */
 public final class StalledAccounts {
     private static final long SAMPLE_INTERVAL_NANOS = 50_000_000;
@@ -56,18 +56,14 @@ public final class StalledAccounts {
         int lastStalledIndex = findLastOperation(samples.getLong(RECENT_SAMPLE_COUNT - STALLED_SAMPLE_COUNT));
         long lastStalledPosition = log.getPosition(lastStalledIndex);
         hasRecentStall = lastStalledPosition > samples.getLong(0);
-        if (hasRecentStall) {
-            return;
-        }
-        boolean rescans = samplesUntilRescan == 0 || lastStalledPosition > scannedPosition;
-        if (rescans) {
+        if (samplesUntilRescan == 0) {
             stalledTags.clear();
             samplesUntilRescan = RECENT_SAMPLE_COUNT;
-            scannedPosition = lastStalledPosition;
+            scannedPosition = 0;
         }
-        for (int index = log.findNewer(rescans ? NONE : lastStalledIndex);
-                index != NONE;
-                index = log.findNewer(index)) {
+        int scannedIndex = scannedPosition == 0 ? NONE : findLastOperation(scannedPosition);
+        scannedPosition = lastStalledPosition;
+        for (int index = log.findNewer(scannedIndex); index != NONE; index = log.findNewer(index)) {
             if (index <= lastStalledIndex || hasStalledCheck(index)) {
                 markAccounts(index);
             }
@@ -76,7 +72,12 @@ public final class StalledAccounts {
 
     /** Returns whether an undecided operation of the account with tag may be stalled, or wait for one that is. */
     public boolean mayBeStalled(int tag) {
-        return tag != NONE && (hasRecentStall || stalledTags.get(tag));
+        return tag != NONE && (samples.size() < RECENT_SAMPLE_COUNT || stalledTags.get(tag));
+    }
+
+    /** Returns whether, as of {@link #updateAccounts}, an operation has stalled in the last second. */
+    public boolean hasRecentStall() {
+        return hasRecentStall;
     }
 
     /** Returns the index of the newest undecided operation through maxPosition, or NONE. */

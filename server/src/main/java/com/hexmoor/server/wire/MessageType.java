@@ -51,7 +51,10 @@ public final class MessageType {
     /** Gateway to ledger node, from protocol version 3: varint ledger, varint request id, then varint indexes with sized operations. */
     public static final int PROBE_WAITS = 55;
 
-    /** Reply to PROBE_WAITS: varint request id, then the sized bit set of the indexes of the operations that could wait. */
+    /**
+     * Reply to PROBE_WAITS: varint request id, the sized bit set of the indexes of the operations that could wait, that of the others
+     * which a strict probe does not clear, and whether the replica needs strict probes.
+     */
     public static final int WAITS = 56;
 
     /** Gateway to gateway: the varint number of a principal that has just made a call. */
@@ -105,7 +108,7 @@ public final class MessageType {
     /** Gateway to ledger node: varint ledger. */
     public static final int FETCH_ID_INTERVALS = 112;
 
-    /** Reply to FETCH_ID_INTERVALS: varint ledger, intervals that cover the archived ordered ids. */
+    /** Reply to FETCH_ID_INTERVALS: varint ledger, the IdCover of the ids that may need the archive. */
     public static final int ID_INTERVALS = 113;
 
     /** Replica to sibling: varint ledger, then ascending positions as varint deltas. */

@@ -4,9 +4,9 @@ import static com.hexmoor.server.engine.EngineHarness.createOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,7 +67,6 @@ class WaitProbeTest {
     }
 
     @Test
-    @ExpectedFailure("a wait is predicted for an account without a stalled operation")
     void operationInFlightCausesNoWaitJustAfterAnotherStalls() {
         startExchange(1, 2);
         advanceMillis(500);
@@ -76,6 +75,20 @@ class WaitProbeTest {
         assertThat(predictWait(createPayment(4, 5, 120)))
                 .as("a wait is predicted for an account without a stalled operation")
                 .isFalse();
+    }
+
+    @Test
+    void strictProbeClearsOnlyWhatTheDecidedFundsCover() {
+        startExchange(3, 4);
+        Operation debit = createPayment(5, 6, 60);
+        Predicate<Operation> mayWait = operation -> harness.engine.predictWaitStrictly(operation, nowNanos);
+
+        assertThat(List.of(createPayment(4, 6, 101), createPayment(5, 6, 101), createPayment(7, 6, 1)))
+                .allMatch(mayWait);
+        assertThat(List.of(createPayment(4, 6, 100), debit)).noneMatch(mayWait);
+        assertThat(mayWait).rejects(createPayment(6, 5, 100)).accepts(createPayment(5, 6, 41));
+        harness.executeSlice(List.of(debit));
+        assertThat(mayWait).rejects(createPayment(5, 6, 40));
     }
 
     private boolean predictWait(Operation operation) {

@@ -15,6 +15,7 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ class LostLedgerBacklogTest {
     private static final long MAKER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long FIRST_CUSTOMER = 5_000_000;
     private static final int PAYEE_COUNT = 60;
+    private static final String INDEPENDENCE_PROMISE = "a transfer that depends on no waiting one commits";
 
     private final StartedCluster cluster = new StartedCluster(
             new Topology(LEDGERS, 3, 1, 0, 0), Map.of("hash_range_bits", "12"), Link.MAX_MESSAGE_BYTES);
@@ -110,6 +112,17 @@ class LostLedgerBacklogTest {
     }
 
     @Test
+    @ExpectedFailure(INDEPENDENCE_PROMISE)
+    void fullNodeTakesATransferFundedByOneInFlightJustAfterAStall() {
+        checkTransferFundedInFlight(700 * MILLISECOND);
+    }
+
+    @Test
+    void fullNodeTakesATransferFundedByOneInFlightLaterInAStall() {
+        checkTransferFundedInFlight(3 * SECOND);
+    }
+
+    @Test
     void chainsOfAccountsWithManyWaitingLegsFitTheHeap() {
         openCustomers("USD", PAYEE_COUNT);
         loseLedger();
@@ -122,6 +135,48 @@ class LostLedgerBacklogTest {
         submitOperations(PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
         scheduler.runFor(SECOND);
 
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    @Test
+    void chainsThatStartBeforeTheStallIsDetectedFitTheHeap() {
+        openCustomers("USD", PAYEE_COUNT);
+        loseLedger();
+
+        submitOperations(750, _ -> createExchange("EUR", MAKER + 1, "USD", 0, PAYEE_COUNT));
+        submitOperations(PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+        scheduler.runFor(190 * MILLISECOND);
+        assertThat(countWaitingOnUsd()).isEqualTo(750 + PAYEE_COUNT);
+        scheduler.runFor(2 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    /** Each transfer is probed before the one that funds it is executed. Its check waits on USD, and most of its heap is on GBP. */
+    @Test
+    void pipelineOfDependentTransfersFitsTheHeap() {
+        int transferCount = 4000;
+        openCustomers("USD", transferCount + 1);
+        openCustomers("GBP", PAYEE_COUNT);
+        loseLedger();
+        submitOperations(1, _ -> createExchange("EUR", MAKER + 1, "USD", 0, 1));
+        scheduler.runFor(2 * SECOND);
+
+        int gateway = cluster.getMachine("gateway-0").getConfig().index();
+        for (int zone = 0; zone < 3; zone++) {
+            int sequencer = cluster.getMachine("sequencer-" + zone).getConfig().index();
+            cluster.context.getCluster().getNetwork().setRouteDelayNanos(gateway, sequencer, 40 * MILLISECOND);
+        }
+        for (int index = 0; index < transferCount; index++) {
+            var legs = new ArrayList<>(createExchange("USD", FIRST_CUSTOMER + index, "GBP", 0, PAYEE_COUNT)
+                    .legs());
+            legs.set(1, new Leg("USD", FIRST_CUSTOMER + index + 1, 1));
+            submitOperations(1, _ -> Transfer.of(createId(), legs.toArray(Leg[]::new)));
+            scheduler.runFor(2 * MILLISECOND);
+        }
+        scheduler.runFor(5 * SECOND);
         requireIndependentWork();
         requireRecovery();
     }
@@ -143,6 +198,25 @@ class LostLedgerBacklogTest {
         assertThat(debits.subList(10, 20)).allMatch(call -> call.getLastResult().code() == ResultCode.OVERLOADED);
         assertThat(countWaitingOnUsd()).isEqualTo(150);
         requireRecovery();
+    }
+
+    /** Fills USD's budget with waiting debits, and delayNanos later pays 1 to an idle, empty account and back. */
+    private void checkTransferFundedInFlight(long delayNanos) {
+        int debitCount = 100 * PAYEE_COUNT;
+        long idle = FIRST_CUSTOMER + debitCount;
+        openCustomers("USD", debitCount + 1);
+        loseLedger();
+        submitOperations(100, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+        submitOperations(debitCount, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+        scheduler.runFor(delayNanos);
+
+        List<SimulatedClient.Call> calls = submitOperations(
+                2, index -> Transfer.of(createId(), "USD", index == 0 ? MAKER : idle, index == 0 ? idle : MAKER, 1));
+        scheduler.runUntil(() -> calls.getLast().getLastResult() != null, SECOND);
+
+        assertThat(calls.getLast().getLastResult().code())
+                .as(INDEPENDENCE_PROMISE)
+                .isEqualTo(ResultCode.COMMITTED);
     }
 
     /** The transfers use the makers, on which other transfers wait. */

@@ -10,7 +10,6 @@ import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -38,7 +37,6 @@ class NeedlessRefusalTest {
     }
 
     @Test
-    @ExpectedFailure("receives more operations than it can execute")
     void heapCreditAdmitsWideTransfersWithinHalfOfAShortTimeout() {
         requireBurstCommits(1000, 12, 400);
     }

@@ -8,6 +8,7 @@ import com.hexmoor.server.engine.state.WaitPredictor;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.storage.history.History;
+import java.util.List;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
 public final class PlanRunner extends Padded {
@@ -16,7 +17,7 @@ public final class PlanRunner extends Padded {
     private final Decider decider;
     private final OutcomeRecorder recorder;
     private final History history;
-    private final WaitPredictor predictor;
+    private final List<WaitPredictor> predictors;
 
     /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
     private int firstUnrecorded;
@@ -30,13 +31,13 @@ public final class PlanRunner extends Padded {
             Decider decider,
             OutcomeRecorder recorder,
             History history,
-            WaitPredictor predictor) {
+            List<WaitPredictor> predictors) {
         this.accounts = accounts;
         this.graph = graph;
         this.decider = decider;
         this.recorder = recorder;
         this.history = history;
-        this.predictor = predictor;
+        this.predictors = predictors;
     }
 
     /** Finishes what {@link ResultApplier#addResults} began. */
@@ -66,13 +67,15 @@ public final class PlanRunner extends Padded {
         }
         recordCommits(plan, firstUnrecorded, plan.operationCount);
         graph.drain();
-        if (predictor.hasReleasableDebits()) {
-            releaseDebits(plan);
+        for (WaitPredictor predictor : predictors) {
+            if (predictor.hasReleasableDebits()) {
+                releaseDebits(plan, predictor);
+            }
         }
     }
 
     /** Ends the reservations of plan's debits, which the accounts' bounds now include. */
-    private void releaseDebits(Plan plan) {
+    private static void releaseDebits(Plan plan, WaitPredictor predictor) {
         for (int operation = 0; operation < plan.operationCount; operation++) {
             int offset = Plan.ID_FIELD_COUNT * operation;
             for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {

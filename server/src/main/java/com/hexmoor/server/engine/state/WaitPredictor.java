@@ -6,6 +6,8 @@ import com.hexmoor.server.graph.AccountQueue;
 import com.hexmoor.server.graph.StalledAccounts;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells admission whether an operation that is not yet sequenced could wait for a stalled one on this ledger. None of this
@@ -13,6 +15,9 @@ import java.util.Map;
  *
  * <p>A debit that it clears is executed only later, so it is reserved until then, for at most two generations. Credits are not
  * reserved, and so a check that could start to wait because of one, such as a debit that now fails, counts as waiting.
+ *
+ * <p>A <i>strict</i> predictor assumes that every account has a stalled operation, which may be admitted and not yet executed. It
+ * therefore clears only the checks that pass without any credit that is undecided or still to come.
  */
 public final class WaitPredictor {
     private static final long GENERATION_NANOS = 500_000_000;
@@ -49,7 +54,10 @@ public final class WaitPredictor {
 
     private final int ledger;
     private final Accounts accounts;
-    private final StalledAccounts stalledAccounts;
+
+    /** Null in a strict predictor. */
+    private final @Nullable StalledAccounts stalledAccounts;
+
     private final BalanceCheck rule = new BalanceCheck();
     /** The debits of the current operation, by account. */
     private final Map<Long, Long> debits = new HashMap<>();
@@ -58,7 +66,7 @@ public final class WaitPredictor {
     private Reservations previouslyReserved = new Reservations();
     private long generation;
 
-    public WaitPredictor(int ledger, Accounts accounts, StalledAccounts stalledAccounts) {
+    public WaitPredictor(int ledger, Accounts accounts, @Nullable StalledAccounts stalledAccounts) {
         this.ledger = ledger;
         this.accounts = accounts;
         this.stalledAccounts = stalledAccounts;
@@ -86,6 +94,9 @@ public final class WaitPredictor {
     /** Returns false if each check of a valid operation passes under every outcome, or has no stalled operation before it. */
     public boolean predictWait(Operation operation, long nowNanos) {
         expireReservations(nowNanos);
+        if (stalledAccounts == null && hasMissingAccount(operation)) {
+            return true;
+        }
         return switch (operation.type) {
             case TRANSFER -> hasWaitingCondition(operation) || !tryReserveLegs(operation);
             case UPDATE_ACCOUNT -> {
@@ -98,6 +109,22 @@ public final class WaitPredictor {
             }
             case OPEN_ACCOUNT, CREATE_LEDGER -> false;
         };
+    }
+
+    /** The account's opening, and an operation on it that will stall, may be in flight. */
+    private boolean hasMissingAccount(Operation operation) {
+        if (operation.type == Operation.UPDATE_ACCOUNT) {
+            return isMissing(operation.ledger, operation.account);
+        }
+        return IntStream.range(0, operation.legCount)
+                        .anyMatch(leg -> isMissing(operation.legLedgers[leg], operation.legAccounts[leg]))
+                || IntStream.range(0, operation.conditionCount)
+                        .anyMatch(index ->
+                                isMissing(operation.conditionLedgers[index], operation.conditionAccounts[index]));
+    }
+
+    private boolean isMissing(int accountLedger, long account) {
+        return accountLedger == ledger && accounts.table.find(account) < 0;
     }
 
     private boolean hasWaitingCondition(Operation transfer) {
@@ -154,7 +181,9 @@ public final class WaitPredictor {
     /** Returns the slot of account if it is on this ledger and may have stalled operations, or else -1. */
     private long findUndecidedSlot(int accountLedger, long account) {
         long slot = accountLedger == ledger ? accounts.table.find(account) : -1;
-        return slot >= 0 && stalledAccounts.mayBeStalled(accounts.getTag(account, slot)) ? slot : -1;
+        return slot >= 0 && (stalledAccounts == null || stalledAccounts.mayBeStalled(accounts.getTag(account, slot)))
+                ? slot
+                : -1;
     }
 
     private boolean mayWait(long account, long slot, BalanceCheck check) {
@@ -162,7 +191,7 @@ public final class WaitPredictor {
         AccountQueue queue = accounts.sums.findQueue(tag);
         if (check.minimum > check.maximum) {
             // The account's state fails the check, unless an undecided update changes it.
-            return queue != null && queue.hasUndecidedUpdate();
+            return stalledAccounts == null || (queue != null && queue.hasUndecidedUpdate());
         }
         long minimum = queue == null ? check.minimum : addSaturating(check.minimum, -queue.estimateLowerBoundGain());
         return accounts.sums.evaluate(tag, accounts.table.getBalance(slot), minimum, check.maximum, check.code) < 0;

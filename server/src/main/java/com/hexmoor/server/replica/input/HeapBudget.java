@@ -37,6 +37,9 @@ public final class HeapBudget {
     private static final double SATURATED_FRACTION = 0.75;
     /** Gateways admit only so much that the node stays below this if all of it has to wait. */
     private static final double CREDIT_FRACTION = 0.8;
+    /** The minimum credit of a stalled node takes nearly all the rest, so above this no operation in flight may stall. */
+    private static final double STRICT_FRACTION = 0.88;
+
     /** Keeps admission going while a replica's backlog fills the graph. */
     private static final double MIN_CREDIT_FRACTION = 0.02;
     /** For the operations that pass a stalled backlog. */
@@ -199,6 +202,12 @@ public final class HeapBudget {
         /** Returns whether the node must take no more operations that would wait. */
         boolean isSaturated() {
             return hasStalledReplica() && sumShares(share -> share.graphBytes) >= maxGraphBytes * SATURATED_FRACTION;
+        }
+
+        /** Returns whether the node must also take no operation that would wait only if one in flight stalled. */
+        boolean needsStrictProbes(boolean hasRecentStall) {
+            double limitFraction = STRICT_FRACTION - (hasRecentStall ? MIN_STALLED_CREDIT_FRACTION : 0);
+            return sumShares(share -> share.graphBytes) >= maxGraphBytes * limitFraction;
         }
 
         /** Returns the replica's part of what the node has left for operations that wait. */

@@ -41,6 +41,9 @@ public final class InputRunner {
     /** A replica is stalled once its oldest undecided operation has been the same for this long. */
     private static final long STALL_NANOS = 200_000_000;
 
+    /** Without progress for this long, a replica may be stalling, so it offers no credit beyond its free heap until that is known. */
+    private static final long SUSPECTED_STALL_NANOS = 25_000_000;
+
     private final LedgerEngine engine;
     private final Inbox inbox;
     private final History history;
@@ -63,6 +66,7 @@ public final class InputRunner {
 
     private long decidedPosition;
     private long lastProgressNanos;
+    private boolean isStallSuspected;
 
     private @Nullable CorruptDataException workerFailure;
 
@@ -90,6 +94,7 @@ public final class InputRunner {
         maxUndecidedCount = runtime.getCluster().settings().getInt("max_undecided_operations", 1_000_000);
         maxUnsettledPerAccount = runtime.getCluster().settings().getInt("max_unsettled_per_account", 2048);
         this.memory = memory;
+        engine.setMaxNewChainBytes(memory::getFreeGraphBytes);
         maxJoinedBytes = Math.min(TURN_BYTES, memory.getTotalBytes() / 1024);
 
         memory.setAccountCount(engine.getAccountCount());
@@ -132,7 +137,7 @@ public final class InputRunner {
             lastProgressNanos = nowNanos;
         }
         memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
-        engine.setMaxNewChainBytes(memory.isStalled() ? memory.getFreeGraphBytes() : Long.MAX_VALUE);
+        isStallSuspected = !memory.isStalled() && nowNanos - lastProgressNanos >= SUSPECTED_STALL_NANOS;
         turnBytes = 0;
         return deadline;
     }
@@ -156,21 +161,42 @@ public final class InputRunner {
     }
 
     public HeapCredit computeCredit() {
-        return new HeapCredit(engine.getCursor().position(), memory.getCreditBytes(), engine.getUndecidedCount() > 0);
+        long byteCount =
+                isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getCreditBytes();
+        return new HeapCredit(engine.getCursor().position(), byteCount, engine.getUndecidedCount() > 0);
     }
 
     /** Answers a PROBE_WAITS message, after its ledger. */
     public void onProbeWaits(Link link, ByteReader request, long nowNanos) {
         var reply = new ByteWriter().writeByte(MessageType.WAITS).writeVarint(request.readVarint());
         var waitingItems = new BitSet();
+        var uncertainItems = new BitSet();
         var operation = new Operation();
         Predicate<Operation> mayWait = engine.startWaitProbe(nowNanos);
         while (request.hasRemaining()) {
             int itemIndex = request.readVarintAsInt();
             OperationCodec.decode(request.readSection(), operation);
-            waitingItems.set(itemIndex, mayWait.test(operation));
+            if (mayWait.test(operation)) {
+                waitingItems.set(itemIndex);
+            } else if (engine.predictWaitStrictly(operation, nowNanos)) {
+                uncertainItems.set(itemIndex);
+            }
         }
-        link.send(reply.writeSizedBytes(waitingItems.toByteArray()));
+        reply.writeSizedBytes(waitingItems.toByteArray()).writeSizedBytes(uncertainItems.toByteArray());
+        link.send(reply.writeBoolean(needsStrictProbes(nowNanos)));
+    }
+
+    /** While the backlog still grows, the limits are lower, so that it stops before the probes become strict for the whole stall. */
+    private boolean needsStrictProbes(long nowNanos) {
+        // The engine samples ages, so it notices the first stall later.
+        long waitNanos = nowNanos - lastProgressNanos;
+        boolean hasRecentStall = engine.hasRecentStall()
+                || (engine.getUndecidedCount() > 0
+                        && waitNanos >= SUSPECTED_STALL_NANOS
+                        && waitNanos < 5 * STALL_NANOS);
+        return memory.needsStrictProbes(hasRecentStall)
+                || (memory.isStalled()
+                        && engine.getUndecidedCount() >= maxUndecidedCount * (hasRecentStall ? 0.6 : 0.8));
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */
