@@ -12,6 +12,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.replica.backup.LostHistoryException;
 import com.hexmoor.server.replica.input.HeapBudget;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Spec;
         description = "Create a new cluster at the last complete position of an archive, and print that position.")
 public final class RestoreCommand implements Callable<Integer> {
     private static final int RECORD_PIECE_BYTES = 1 << 20;
+    private static final int MAX_PRINTED_KEY_COUNT = 100;
     private static final int CONCURRENT_COPY_COUNT = 32;
 
     @Spec
@@ -111,7 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     "give either --from ARCHIVE_URL, or --resume with no option but -d and --accept-data-loss");
         }
         if (!resumesCopy) {
-            createCluster();
+            createCluster(null);
         }
         var files = new ClusterFiles(directory.getPath());
         ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
@@ -152,8 +154,14 @@ public final class RestoreCommand implements Callable<Integer> {
                     "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
         }
         lostKeys.addAll(ClusterBackup.listLostIdFiles(target, source));
+        source.ledgers().forEach(ledger -> lostKeys.addAll(source.listMissingSegments(target, ledger)));
         if (!lostKeys.isEmpty()) {
-            String loss = "the objects " + lostKeys + " of " + source.url() + " are missing or damaged";
+            String loss = "the objects "
+                    + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()
+                    + (lostKeys.size() > MAX_PRINTED_KEY_COUNT
+                            ? " and " + (lostKeys.size() - MAX_PRINTED_KEY_COUNT) + " more"
+                            : "")
+                    + " of " + source.url() + " are missing or damaged";
             if (!acceptsDataLoss) {
                 throw new IllegalArgumentException(
                         loss + "; recover them and run restore --resume, or give it --accept-data-loss");
@@ -188,15 +196,27 @@ public final class RestoreCommand implements Callable<Integer> {
                 : sourceUrl;
     }
 
+    /** Damage inside a segment shows only when its records are copied, so each such loss starts an attempt at an earlier position. */
+    private void createCluster(@Nullable LostHistoryException knownLoss) throws IOException {
+        try {
+            attemptRestore(knownLoss);
+        } catch (LostHistoryException loss) {
+            if (loss.getLastPosition() == 0) {
+                throw loss;
+            }
+            createCluster(loss);
+        }
+    }
+
     /** Takes a time that does not depend on the length of the history. */
-    private void createCluster() throws IOException {
+    private void attemptRestore(@Nullable LostHistoryException knownLoss) throws IOException {
         UUID oldId = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         Archive source = Archives.openCluster(sourceUrl, oldId);
         if (source.getStoreState() == Archive.StoreState.PROVISIONAL) {
             printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
                     + " a volume that is not mounted may hold a later position");
         }
-        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently);
+        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently, knownLoss);
         reportLoss(backup);
         ClusterConfig old = ClusterToml.parseUnvalidated(backup.getConfiguration(), ArchivedState.KEY);
         List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());

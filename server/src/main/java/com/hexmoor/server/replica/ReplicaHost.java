@@ -388,6 +388,7 @@ final class ReplicaHost {
             problems.add(code + " is loading its checkpoint");
             return;
         }
+        replica.maintenance.addProblems(problems, nowNanos);
         String refusal = admission.getProblem();
         if (refusal != null) {
             problems.add(refusal);

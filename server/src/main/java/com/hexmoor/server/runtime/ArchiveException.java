@@ -23,6 +23,13 @@ public final class ArchiveException extends RuntimeException {
         this.kind = kind;
     }
 
+    /** Throws failure if it is an outage of the archive, and returns if it means that an object is missing or damaged. */
+    public static void rethrowIfUnavailable(RuntimeException failure) {
+        if (failure instanceof ArchiveException exception && exception.getKind() != Kind.MISSING) {
+            throw exception;
+        }
+    }
+
     public Kind getKind() {
         return kind;
     }

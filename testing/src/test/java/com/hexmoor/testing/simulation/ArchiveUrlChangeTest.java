@@ -48,6 +48,8 @@ class ArchiveUrlChangeTest {
         oldStore.setFailureProbability(1);
         changeUrl(0);
         changeUrl(0);
+        assertThat(listProblemsAndWarnings())
+                .anyMatch(text -> text.startsWith("USD needs the previous archive file:/archive"));
 
         oldStore.setFailureProbability(0);
         cluster.runFor(10);

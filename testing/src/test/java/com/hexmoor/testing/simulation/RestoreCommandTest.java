@@ -7,15 +7,19 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The restore command, on the archive of a simulated cluster. All of that cluster's nodes have the same address. */
@@ -199,6 +204,70 @@ class RestoreCommandTest {
         assertThat(runRestore(1, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=16"))
                 .contains("need a heap of at least 32 MiB");
         runRestore(0, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=32");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 40", "2, 40", "1, -1", "2, -1"})
+    void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset) throws IOException {
+        String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
+        byte[] content = Files.readAllBytes(getOldPath(key));
+        content[Math.floorMod(byteOffset, content.length)] ^= 1;
+        Files.write(getOldPath(key), content);
+
+        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+        assertThat(runRestore(0, "old", "first", "--accept-data-loss"))
+                .contains(key, "restored at position", "no longer needs")
+                .doesNotContain("restored at position " + position);
+    }
+
+    @Test
+    void missingSegmentsBeforeTheSnapshotDoNotLimitThePosition() throws IOException {
+        runRestore(0, "old", "first", "--defer-copy");
+        long inheritedCount = Objects.requireNonNull(RestoreSource.read(
+                        Archives.openRoot(getNewPath("first", "").toUri().toString())))
+                .ledgers()
+                .getFirst()
+                .segmentCount();
+        List<String> keys = listSegmentKeys().subList(0, Math.toIntExact(inheritedCount));
+        for (String key : keys) {
+            Files.delete(getOldPath(key));
+        }
+
+        assertThat(runRestore(1, "old", "second")).contains("restored at position " + position, keys.getFirst());
+        assertThat(runCommand(0, "second", List.of("--resume", "--accept-data-loss")))
+                .contains(keys.getFirst(), "no longer needs");
+    }
+
+    /** Another receipt has the same effect as another ledger's segment with this one's number and positions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, -2})
+    void segmentThatContradictsItsReceiptIsRefused(int index) throws IOException {
+        List<String> keys = listSegmentKeys();
+        String key = keys.get(Math.floorMod(index, keys.size()));
+        for (String suffix : List.of(".receipt", ".confirmation")) {
+            Files.copy(getOldPath(keys.get(1) + suffix), getOldPath(key + suffix), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+    }
+
+    @Test
+    void tailOfAnotherLedgerIsRefused() throws IOException {
+        String key = listKeys("ledgers/USD/tails/.*").getLast();
+        Files.copy(
+                getOldPath(listKeys("ledgers/EUR/tails/.*").getLast()),
+                getOldPath(key),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+    }
+
+    private static List<String> listSegmentKeys() {
+        return listKeys("ledgers/USD/history/.*\\.segment");
+    }
+
+    private static List<String> listKeys(String pattern) {
+        return OBJECTS.keySet().stream().filter(key -> key.matches(pattern)).toList();
     }
 
     private Path getOldPath(String key) {

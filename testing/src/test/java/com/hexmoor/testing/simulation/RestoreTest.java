@@ -121,6 +121,9 @@ class RestoreTest {
 
         RestoreSource inherited = Objects.requireNonNull(RestoreSource.read(target));
         inherited.listKeys(backup).forEach(key -> RestoreSource.copyObject(key, backup, target));
+        assertThat(inherited.ledgers())
+                .flatMap(ledger -> inherited.listMissingSegments(target, ledger))
+                .isEmpty();
         inherited.completeCopy(target);
         assertThat(backup.getObjects()).isEqualTo(oldObjects);
         backup.setFailureProbability(1);

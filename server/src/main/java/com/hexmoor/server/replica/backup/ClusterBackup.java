@@ -40,14 +40,15 @@ public final class ClusterBackup {
     private final long lastKnownPosition;
 
     public ClusterBackup(Archive source) {
-        this(source, ClusterBackup::mapSerially);
+        this(source, ClusterBackup::mapSerially, null);
     }
 
-    public ClusterBackup(Archive source, Mapper mapper) {
+    /** The position does not pass knownLoss, which an earlier attempt has thrown. */
+    public ClusterBackup(Archive source, Mapper mapper, @Nullable LostHistoryException knownLoss) {
         this.mapper = mapper;
         state = ArchivedState.read(source, damage::add);
         List<String> codes = state.layout().ledgers();
-        List<LedgerBackup> listed = mapper.mapItems(codes, code -> new LedgerBackup(source, code));
+        List<LedgerBackup> listed = mapper.mapItems(codes, code -> new LedgerBackup(source, codes.indexOf(code), code));
         List<ArchivedHistory.Extent> listedExtents = mapper.mapItems(listed, LedgerBackup::findExtent);
         List<ArchivedHistory.Extent> extents = listedExtents.stream()
                 .takeWhile(extent -> extent.end().position() > 0)
@@ -55,6 +56,11 @@ public final class ClusterBackup {
         List<LedgerBackup> known = listed.subList(0, extents.size());
         long completePosition =
                 extents.stream().mapToLong(extent -> extent.end().position()).reduce(state.position(), Math::min);
+        if (knownLoss != null && knownLoss.lastPosition < completePosition) {
+            completePosition = knownLoss.lastPosition;
+            damage.add(String.valueOf(knownLoss.getMessage()));
+            limitingLedgers.add(knownLoss.ledgerCode);
+        }
         long listedPosition = extents.stream()
                 .mapToLong(ArchivedHistory.Extent::listedPosition)
                 .reduce(state.position(), Math::min);

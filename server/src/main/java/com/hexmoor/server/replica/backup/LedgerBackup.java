@@ -2,6 +2,7 @@ package com.hexmoor.server.replica.backup;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -32,6 +33,7 @@ final class LedgerBackup {
     private static final int SCAN_PIECE_BYTES = 1 << 20;
 
     private final Archive source;
+    private final int ledger;
     private final String ledgerCode;
     private final ArchivedHistory history;
 
@@ -40,7 +42,8 @@ final class LedgerBackup {
 
     private final long restoredPosition;
 
-    LedgerBackup(Archive source, String ledgerCode) {
+    LedgerBackup(Archive source, int ledger, String ledgerCode) {
+        this.ledger = ledger;
         this.source = source;
         this.ledgerCode = ledgerCode;
         history = new ArchivedHistory(source, ledgerCode);
@@ -126,10 +129,7 @@ final class LedgerBackup {
                     });
                 }
             } catch (CorruptDataException | ArchiveException unusable) {
-                if (unusable instanceof ArchiveException failure
-                        && failure.getKind() != ArchiveException.Kind.MISSING) {
-                    throw failure;
-                }
+                ArchiveException.rethrowIfUnavailable(unusable);
                 image.getSnapshot().delete();
             }
         }
@@ -157,12 +157,32 @@ final class LedgerBackup {
             ArchivedHistory reader, long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
         ByteReader stored = afterPosition < restoredPosition ? sourceImage.findRecords(afterPosition) : null;
         if (stored == null) {
-            return reader.readRecords(afterPosition, new LogCursor(throughPosition, 0), maxBytes, out);
+            try {
+                long reachedPosition =
+                        reader.readRecords(afterPosition, new LogCursor(throughPosition, 0), maxBytes, out);
+                verifyLedger(out);
+                return reachedPosition;
+            } catch (CorruptDataException | ArchiveException failure) {
+                ArchiveException.rethrowIfUnavailable(failure);
+                throw new LostHistoryException(ledgerCode, afterPosition, failure);
+            }
         }
         long endPosition =
                 Math.min(throughPosition, ArchivedHistory.copyRecords(stored, afterPosition, throughPosition, out));
         HistoryRecord.encodeMark(new LogCursor(endPosition, 0), out);
         return endPosition;
+    }
+
+    /** Detects another ledger's object that has neither a confirmed receipt nor an owner's mark. */
+    private void verifyLedger(ByteWriter records) {
+        var operation = new Operation();
+        visitRecords(records, record -> {
+            record.decodeOperation(operation);
+            if (operation.findParticipant(ledger) < 0) {
+                throw new CorruptDataException(
+                        "the archive has another ledger's record at position=" + record.position);
+            }
+        });
     }
 
     private static void visitRecords(ByteWriter records, Consumer<HistoryRecord> visitor) {

@@ -3,13 +3,13 @@ package com.hexmoor.server.replica.backup;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.history.HistoryRecord;
+import com.hexmoor.server.storage.history.OwnerMark;
 import com.hexmoor.server.storage.ids.IdRecords.Original;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -57,9 +57,7 @@ record RestoreImage(Archive archive, String ledgerCode) {
             for (int offset = 0; offset < records.length; ) {
                 offset = record.parse(records, offset);
                 if (!record.isMark() && record.outcome == Outcome.COMMITTED) {
-                    ByteReader in = new ByteReader().wrap(records, record.payloadOffset, record.payloadLength);
-                    in.readVarint();
-                    OperationCodec.decode(in, operation);
+                    record.decodeOperation(operation);
                     if (operation.type == Operation.OPEN_ACCOUNT) {
                         numbers.add(operation.account);
                     }
@@ -74,7 +72,8 @@ record RestoreImage(Archive archive, String ledgerCode) {
         ChecksummedObjects.writeAndVerify(
                 archive,
                 getDirectory("records") + formatName(endPosition),
-                new ByteWriter().writeVarint(afterPosition).writeBytes(records));
+                OwnerMark.encodeMark(ledgerCode, new ByteWriter().writeVarint(afterPosition))
+                        .writeBytes(records));
     }
 
     /** Returns stored records that start at or before afterPosition and end after it. */
@@ -104,7 +103,9 @@ record RestoreImage(Archive archive, String ledgerCode) {
         String directory = getDirectory("records");
         List<String> names = archive.list(directory, formatName(afterPosition), 1);
         ByteReader records = names.isEmpty() ? null : ChecksummedObjects.read(archive, directory + names.getFirst());
-        return records == null || records.readVarint() > afterPosition ? null : records;
+        return records == null || records.readVarint() > afterPosition || !OwnerMark.verifyMark(ledgerCode, records)
+                ? null
+                : records;
     }
 
     private String getDirectory(String name) {

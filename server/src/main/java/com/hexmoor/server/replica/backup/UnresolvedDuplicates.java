@@ -1,9 +1,7 @@
 package com.hexmoor.server.replica.backup;
 
-import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.replica.snapshot.SnapshotManifest;
@@ -36,9 +34,7 @@ final class UnresolvedDuplicates {
             if (record.isIdResult()) {
                 keysByPosition.remove(record.position);
             } else if (!record.isMark() && !Outcome.isFirstUse(record.outcome)) {
-                ByteReader in = new ByteReader().wrap(record.bytes, record.payloadOffset, record.payloadLength);
-                long principal = in.readVarint();
-                OperationCodec.decode(in, operation);
+                long principal = record.decodeOperation(operation);
                 keysByPosition.put(
                         record.position,
                         new IdKey(
@@ -68,9 +64,7 @@ final class UnresolvedDuplicates {
                     .forEach(key -> RestoreSource.copyObject(key, source, target));
         } catch (CorruptDataException | ArchiveException unusable) {
             // The copy of all inherited objects reports those that are missing or damaged.
-            if (unusable instanceof ArchiveException failure && failure.getKind() != ArchiveException.Kind.MISSING) {
-                throw failure;
-            }
+            ArchiveException.rethrowIfUnavailable(unusable);
         }
     }
 }

@@ -116,6 +116,13 @@ public final class ArchiveReceipts {
         return receipt != null && receipt.isConfirmed && receipt.hash.equals(hashObject(key));
     }
 
+    /** Reads the object if two nodes have agreed on its hash, and returns whether it has another. */
+    public static boolean contradictsConfirmedHash(Archive archive, String key) {
+        var reader = new ArchiveReceipts(archive, "");
+        Receipt receipt = reader.readReceipt(key);
+        return receipt != null && receipt.isConfirmed && !receipt.hash.equals(reader.hashObject(key));
+    }
+
     /** Confirms the receipt of a later uploader for an intact object whose first confirmation was lost. */
     public void renewConfirmation(String key) {
         Receipt receipt = readReceipt(key);

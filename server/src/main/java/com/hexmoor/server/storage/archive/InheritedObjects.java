@@ -16,6 +16,19 @@ final class InheritedObjects {
         return key.endsWith(".segment") || ArchivedIdCheck.isIdFile(key);
     }
 
+    /** Returns whether key holds another intact segment than its receipt names. It blocks, and throws ArchiveException. */
+    static boolean isMisplaced(Archive archive, String key) {
+        try {
+            return key.endsWith(".segment")
+                    && ChecksummedObjects.retryIfDamaged(() -> {
+                        ArchivedHistory.verifySegmentIdentity(archive, key);
+                        return false;
+                    });
+        } catch (CorruptDataException mismatch) {
+            return true;
+        }
+    }
+
     /** Reads the whole object. It blocks, and throws ArchiveException. */
     static boolean isIntact(Archive archive, String key) {
         if (ArchivedIdCheck.isIdFile(key)) {

@@ -6,12 +6,15 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.storage.CommonCheckpoints;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,9 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     public static boolean copyObject(String key, Archive source, Archive target) {
         try {
             if (target.getSize(key) == Archive.ABSENT) {
+                if (InheritedObjects.isMisplaced(source, key)) {
+                    return false;
+                }
                 target.create(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
             }
             for (int attempt = 1; !InheritedObjects.isIntact(target, key); attempt++) {
@@ -118,7 +124,7 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
                     target.delete(key);
                     break;
                 }
-                if (InheritedObjects.isIntact(source, key)) {
+                if (InheritedObjects.isIntact(source, key) && !InheritedObjects.isMisplaced(source, key)) {
                     target.replace(key, ArchiveContent.of(ArchiveCache.openSequential(source, key)));
                 }
             }
@@ -131,24 +137,20 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
         return true;
     }
 
-    /** Records in target that every object of {@link #listKeys} is copied, and throws instead if it lacks a segment. */
+    /** Records in target that it needs no more objects of the old archive. */
     public void completeCopy(Archive target) {
-        for (LedgerExtent ledger : ledgers) {
-            long missingCount = countMissingSegments(target, ledger);
-            if (missingCount > 0) {
-                throw new IllegalArgumentException("the archive %s lacks %d of the first %d segments in %s"
-                        .formatted(url, missingCount, ledger.segmentCount, getDirectory(ledger, "history")));
-            }
-        }
         new RestoreSource(url, clusterId, position, ledgers, true).write(target);
     }
 
-    /** Returns how many of the inherited segments of ledger are not in target. */
-    public long countMissingSegments(Archive target, LedgerExtent ledger) {
-        return ledger.segmentCount
-                - listTree(target, getDirectory(ledger, "history"), null)
-                        .filter(key -> key.endsWith(".segment") && isInherited(key))
-                        .count();
+    /** Returns the keys of the inherited segments of ledger that are not in target. */
+    public List<String> listMissingSegments(Archive target, LedgerExtent ledger) {
+        Set<String> keys = listTree(target, getDirectory(ledger, "history"), null)
+                .filter(key -> key.endsWith(".segment"))
+                .collect(Collectors.toSet());
+        return LongStream.range(0, ledger.segmentCount)
+                .mapToObj(new ArchivedHistory(target, ledger.code)::getSegmentKey)
+                .filter(key -> !keys.contains(key))
+                .toList();
     }
 
     /** Returns false if no restored cluster inherits the object or the directory at path. */

@@ -7,6 +7,7 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
@@ -15,7 +16,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,6 +56,7 @@ public final class ArchivedHistory {
 
     final Archive objects;
 
+    private final String ledgerCode;
     private final String segmentDirectory;
     private final String tailDirectory;
     private final String endPositionKey;
@@ -60,10 +64,14 @@ public final class ArchivedHistory {
     // The state of readRecords.
     private long segmentCount = -1;
     private long segmentsEndPosition;
+    /** The key of an unreadable segment after segmentsEndPosition. */
+    private @Nullable String unreadableLastKey;
+
     private @Nullable Segment segment;
 
     public ArchivedHistory(Archive objects, String ledgerCode) {
         this.objects = objects;
+        this.ledgerCode = ledgerCode;
         segmentDirectory = "ledgers/" + ledgerCode + "/history/";
         tailDirectory = "ledgers/" + ledgerCode + "/tails/";
         endPositionKey = "ledgers/" + ledgerCode + "/end-position";
@@ -72,6 +80,7 @@ public final class ArchivedHistory {
     /** Creates a reader of the same history for another thread, without listing the segments again. */
     public ArchivedHistory(ArchivedHistory other) {
         objects = other.objects;
+        ledgerCode = other.ledgerCode;
         segmentDirectory = other.segmentDirectory;
         tailDirectory = other.tailDirectory;
         endPositionKey = other.endPositionKey;
@@ -107,6 +116,21 @@ public final class ArchivedHistory {
             SegmentFooter.read(file, key, parseNumber(key, key.lastIndexOf('/') + 1))
                     .requireDecided(key);
             Segment.verifyCopy(file, key);
+        }
+    }
+
+    /**
+     * Throws CorruptDataException if the segment at key is intact, but is not the one on which two replicas agreed, as when it
+     * is another ledger's. The checksums of its blocks locate any other damage.
+     */
+    public static void verifySegmentIdentity(Archive objects, String key) {
+        if (ArchiveReceipts.contradictsConfirmedHash(objects, key)) {
+            try {
+                verifySegment(objects, key);
+            } catch (CorruptDataException damage) {
+                return;
+            }
+            throw new CorruptDataException("archive object " + key + " differs from its confirmed receipt");
         }
     }
 
@@ -175,6 +199,10 @@ public final class ArchivedHistory {
             }
         }
         long listedPosition = Math.max(Math.max(startPosition, recordedPosition), getLastPosition(tails));
+        if (unreadableLastKey != null && end.position() == segmentsEndPosition) {
+            unreadableKeys.add(unreadableLastKey);
+            listedPosition = Math.max(listedPosition, segmentsEndPosition + 1);
+        }
         String cause = unreadableKeys.isEmpty()
                 ? "no object in " + tailDirectory + " or " + segmentDirectory + " follows position " + end.position()
                 : "the archive objects " + unreadableKeys + " are missing or damaged";
@@ -186,11 +214,15 @@ public final class ArchivedHistory {
         return records == null ? null : parseLastMark(records);
     }
 
-    /** Returns null if the object is missing or damaged, or ends elsewhere than its name says. */
+    /** Returns null if the object is missing, damaged or another ledger's, or ends elsewhere than its name says. */
     @Nullable
     ByteReader readTail(Tail tail) {
         ByteReader records = ChecksummedObjects.read(objects, getKey(tail));
-        return records != null && parseLastMark(records).position() == tail.lastPosition ? records : null;
+        return records != null
+                        && OwnerMark.verifyMark(ledgerCode, records)
+                        && parseLastMark(records).position() == tail.lastPosition
+                ? records
+                : null;
     }
 
     private static LogCursor parseLastMark(ByteReader records) {
@@ -224,7 +256,7 @@ public final class ArchivedHistory {
         long reachedPosition = afterPosition;
         if (afterPosition < through.position()) {
             reachedPosition = afterPosition < segmentsEndPosition
-                    ? copySegmentRecords(afterPosition, through.position(), maxBytes, out)
+                    ? copySealedRecords(afterPosition, through.position(), maxBytes, out)
                     : copyTailRecords(afterPosition, through.position(), out);
         }
         LogCursor mark = reachedPosition < through.position() ? new LogCursor(reachedPosition, 0) : through;
@@ -252,7 +284,9 @@ public final class ArchivedHistory {
     /** Returns, in order, the positions between afterPosition and beforePosition at which a segment ends. */
     public List<Long> listSegmentEnds(long afterPosition, long beforePosition) {
         return LongStream.range(countSegments(afterPosition), segmentCount)
-                .map(number -> readRange(number).lastPosition())
+                .map(this::findSegmentEnd)
+                .filter(position -> position > afterPosition)
+                .distinct()
                 .takeWhile(position -> position < beforePosition)
                 .boxed()
                 .toList();
@@ -274,6 +308,21 @@ public final class ArchivedHistory {
             keys.add(getKey(number, HistoryFormat.SEGMENT_SUFFIX));
         }
         return keys;
+    }
+
+    public String getSegmentKey(long number) {
+        return getKey(number, HistoryFormat.SEGMENT_SUFFIX);
+    }
+
+    /** Returns how many consecutive segments from fromNumber on one listing shows with their receipts. */
+    long countListedSegments(long fromNumber) {
+        String prefix = getKey(fromNumber, "");
+        String directory = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+        Set<String> names = Set.copyOf(objects.list(directory, prefix.substring(directory.length()), LIST_PAGE_NAMES));
+        return LongStream.iterate(fromNumber, number -> number + 1)
+                .mapToObj(number -> HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX))
+                .takeWhile(name -> names.contains(name) && names.contains(name + ArchiveReceipts.RECEIPT_SUFFIX))
+                .count();
     }
 
     String getKey(long number, String suffix) {
@@ -326,18 +375,49 @@ public final class ArchivedHistory {
                 segmentCount = SEGMENT_NAME.matcher(name).matches() ? parseNumber(name, 0) + 1 : segmentCount;
             }
         }
-        segmentsEndPosition =
-                segmentCount == 0 ? 0 : readRange(segmentCount - 1).lastPosition();
+        unreadableLastKey = null;
+        SegmentRange last = null;
+        while (segmentCount > 0 && last == null) {
+            last = findRange(segmentCount - 1);
+            if (last == null) {
+                unreadableLastKey = getKey(--segmentCount, HistoryFormat.SEGMENT_SUFFIX);
+            }
+        }
+        segmentsEndPosition = last == null ? 0 : last.lastPosition();
     }
 
-    /** Searches backward in growing steps, so that a recent position depends on no old segment. */
+    /** Searches backward in growing steps, so that a recent position needs few reads. */
     private long findSegment(long position) {
-        long fromNumber = segmentCount;
-        for (long step = 1; fromNumber > 0 && readRange(fromNumber - 1).lastPosition() >= position; step *= 2) {
-            fromNumber = Math.max(0, fromNumber - step);
+        long low = segmentCount;
+        for (long step = 1; low > 0 && findSegmentEnd(low - 1) >= position; step *= 2) {
+            low = Math.max(0, low - step);
         }
         return SegmentRange.findFirst(
-                fromNumber, segmentCount, this::readRange, range -> range.lastPosition() >= position);
+                low,
+                segmentCount,
+                number -> new SegmentRange(number, 0, findSegmentEnd(number), 0),
+                range -> range.lastPosition() >= position);
+    }
+
+    /** An unreadable segment counts as ending where the next readable one starts. */
+    private long findSegmentEnd(long number) {
+        for (long next = number; next < segmentCount; next++) {
+            SegmentRange range = findRange(next);
+            if (range != null) {
+                return next == number ? range.lastPosition() : range.afterPosition();
+            }
+        }
+        return segmentsEndPosition;
+    }
+
+    /** Returns null if the segment is missing, or its footer is damaged. */
+    private @Nullable SegmentRange findRange(long number) {
+        try {
+            return readRange(number);
+        } catch (CorruptDataException | ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            return null;
+        }
     }
 
     private SegmentRange readRange(long number) {
@@ -345,6 +425,35 @@ public final class ArchivedHistory {
         return ChecksummedObjects.retryIfDamaged(
                         () -> SegmentFooter.read(new ArchiveCache(objects, 1 << 10, 2).open(key), key, number))
                 .range();
+    }
+
+    /** Reads a segment, or a tail that still has the records of a lost one. */
+    private long copySealedRecords(long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
+        try {
+            return copySegmentRecords(afterPosition, throughPosition, maxBytes, out);
+        } catch (CorruptDataException | ArchiveException failure) {
+            ArchiveException.rethrowIfUnavailable(failure);
+            ByteReader records = readAnyTail(listTailsAfter(afterPosition));
+            if (records == null) {
+                throw failure;
+            }
+            return copyRecords(records, afterPosition, throughPosition, out);
+        }
+    }
+
+    /** Returns the tails that hold the position after afterPosition. */
+    private List<Tail> listTailsAfter(long afterPosition) {
+        return listTails().stream()
+                .filter(tail -> tail.afterPosition <= afterPosition && afterPosition < tail.lastPosition)
+                .toList();
+    }
+
+    private @Nullable ByteReader readAnyTail(List<Tail> tails) {
+        return tails.reversed().stream()
+                .map(this::readTail)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private long copySegmentRecords(long afterPosition, long throughPosition, int maxBytes, ByteWriter out) {
@@ -368,6 +477,7 @@ public final class ArchivedHistory {
                     ? segment.number() + 1
                     : findSegment(afterPosition + 1);
             String key = getKey(number, HistoryFormat.SEGMENT_SUFFIX);
+            verifySegmentIdentity(objects, key);
             segment = Segment.open(ArchiveCache.openSequential(objects, key), key, number);
             if (!segment.contains(afterPosition + 1)) {
                 throw new CorruptDataException("archive object " + key + " lacks position=" + (afterPosition + 1));
@@ -392,14 +502,10 @@ public final class ArchivedHistory {
     private long copyTailRecords(long afterPosition, long throughPosition, ByteWriter out) {
         List<Tail> previousTails = null;
         for (int count = 0; count < MAX_LISTING_COUNT; count++) {
-            List<Tail> tails = listTails().stream()
-                    .filter(tail -> tail.afterPosition <= afterPosition && afterPosition < tail.lastPosition)
-                    .toList();
-            for (Tail tail : tails.reversed()) {
-                ByteReader in = readTail(tail);
-                if (in != null) {
-                    return copyRecords(in, afterPosition, throughPosition, out);
-                }
+            List<Tail> tails = listTailsAfter(afterPosition);
+            ByteReader in = readAnyTail(tails);
+            if (in != null) {
+                return copyRecords(in, afterPosition, throughPosition, out);
             }
             // A running cluster may have replaced the tail with a segment, or with a longer tail.
             findSegments();

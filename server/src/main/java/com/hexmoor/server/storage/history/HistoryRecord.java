@@ -1,7 +1,9 @@
 package com.hexmoor.server.storage.history;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -73,6 +75,14 @@ public final class HistoryRecord {
         return firstPosition == 0
                 ? Optional.empty()
                 : Optional.of(new Original(firstPosition, timeMillis, Outcome.UNDECIDED, outcome == Outcome.REPEAT));
+    }
+
+    /** Decodes the payload of a record into operation, and returns its principal. */
+    public long decodeOperation(Operation operation) {
+        ByteReader in = new ByteReader().wrap(bytes, payloadOffset, payloadLength);
+        long principal = in.readVarint();
+        OperationCodec.decode(in, operation);
+        return principal;
     }
 
     /** Returns the cursor of a mark. */

@@ -102,7 +102,7 @@ final class PreviousStoreCopier {
                 owners = ArchiveHead.read(source).listOwners();
             } catch (ArchiveException unavailable) {
                 // The operator may have moved the store, or renamed its endpoint.
-                if (selection.countMissingSegments(target, extent) > 0 || lacksIdFile(target, idRootNames)) {
+                if (!selection.listMissingSegments(target, extent).isEmpty() || lacksIdFile(target, idRootNames)) {
                     throw unavailable;
                 }
                 return true;

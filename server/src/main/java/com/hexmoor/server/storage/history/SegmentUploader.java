@@ -133,8 +133,14 @@ final class SegmentUploader {
         SegmentPrefix newArchived = state == ArchiveReceipts.State.CONFIRMED ? extendPrefix(archived) : archived;
         long number = known.segmentCount();
         if (number < sealedCount && context.receipts.isUploaded(getKey(number))) {
-            return new Step(
-                    extendPrefix(known), newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
+            // No tail or new segment is uploaded until this prefix has caught up, so it must not wait for the
+            // confirmations.
+            long listedCount = sealedCount - number > 1 ? context.archive.countListedSegments(number) : 1;
+            SegmentPrefix listed = extendPrefix(known);
+            while (listed.segmentCount() < Math.min(sealedCount, number + listedCount)) {
+                listed = extendPrefix(listed);
+            }
+            return new Step(listed, newArchived, finding == Finding.NONE ? Finding.UPLOADED_BY_OTHER : finding);
         }
         if (number < sealedCount && mayUpload) {
             advanceReceipt(scanner, number, true);

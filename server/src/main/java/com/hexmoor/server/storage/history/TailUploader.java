@@ -161,7 +161,7 @@ final class TailUploader {
     }
 
     private ArchivedHistory.Tail uploadTail(HistoryScanner scanner, long afterPosition, LogCursor through) {
-        ByteWriter records = ChecksummedObjects.beginBlock(buffer);
+        ByteWriter records = OwnerMark.encodeMark(context.ledgerCode, ChecksummedObjects.beginBlock(buffer));
         long lastPosition = HistoryFetches.copyRecords(
                 scanner, afterPosition, through, maxObjectBytes, records, HistoryRecord::encodeWithIdResult);
         var tail = new ArchivedHistory.Tail(afterPosition, lastPosition);

@@ -27,6 +27,25 @@ class ArchiveLagTest {
     }
 
     @Test
+    void tailsResumeWhileOldSegmentsAreConfirmedAgain() {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        long position = 400L * ArchivingReplicas.RECORDS_PER_SEGMENT + 1;
+        replicas.appendToAll(position);
+        replicas.runFor(120);
+        assertThat(replicas.histories[0].getArchivedPosition()).isEqualTo(position - 1);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> true);
+        replicas.cluster.getArchive().setCallNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        replicas.runFor(4);
+        replicas.cluster.getArchive().setDamagedResponses(_ -> false);
+
+        replicas.appendToAll(position + 1);
+        replicas.runFor(20);
+
+        assertThat(replicas.histories[0].getArchivedPosition()).isLessThan(position - 1);
+        assertThat(replicas.openArchive().findEnd().position()).isEqualTo(position + 1);
+    }
+
+    @Test
     void lagStaysHighWhileTheArchiveCatchesUpAfterALongOutage() {
         var lag = new StateLag();
         for (int second = 1; second <= 1000; second++) {
