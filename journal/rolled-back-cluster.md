@@ -17,8 +17,21 @@ its peers only after it has caught up. The result lives in memory alone, since a
 archive is back. Before, fresh transfers kept committing. Current disks and old copies look alike, so no design keeps both promises, and we chose safety.
 `trusted_sequencers` lets an operator vouch for the disks. Peers of the earlier release send no result, so the upgrade needs a reachable archive. `LOG_END` has two more bytes, which they ignore.
 
-**Limit.** A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detectable there. Nor is any if the leader has no `archive_url`.
-
 **Tests.** In `ArchiveOwnershipTest`: `archiveFaultDoesNotHideLostDisks`, `startOfAllSequencersWaitsForTheArchiveUnlessTheyAreTrusted`, `rollingRestartOfIdleSequencersNeedsNoArchive`.
 
-`UndetectedRollbackTest.rollbackOfUnarchivedTransfersIsDetected` shows the limit, and is expected to fail.
+## Why it stays open
+
+A rollback of all disks to a point after the archive's last state, which is up to 5 s old by default, is not detected. This is an argument, and nothing was built.
+
+Take two runs. In one, every machine loses power at time t. In the other, the disks are copied at t, a transfer is acknowledged, and every machine returns on its copy before the next upload.
+All disks and the archive then have the same bytes, so the cluster does the same in both. It must resume in the first.
+
+| Way to tell them apart | Why it is no fix |
+|---|---|
+| Write to the archive before each acknowledgement | An archive outage would stop every transfer, and a cluster without an archive gains nothing. |
+| Write to it before the first acknowledgement after an idle period | It passes the test, and leaves the same window under load. |
+| Require an operator's consent after every start of all sequencers | A power loss would no longer heal, and the operator sees the same bytes. |
+| Halt when a client presents a later position | Any token could halt the cluster, unless positions were signed. It also comes too late if another client, or a restarted one, submits first. |
+
+A client's position does protect that client: a read with `min_position` fails until the new log has passed it (`UndetectedRollbackTest.readWithAKnownPositionShowsARollbackOfUnarchivedTransfers`).
+`rollbackOfUnarchivedTransfersIsDetected` is the expected failure.

@@ -41,3 +41,20 @@ covers delayed replies and real old copies of a disk.
   seeds again returned the old log's outcomes. A replica's reply now carries each outcome's batch time, and the gateway
   compares it with its chunk's. The first attempts to reproduce this passed without the fix: after a power loss the
   links take seconds to close, and by then a report had arrived.
+
+## Why it stays open
+
+With A down, a restart of B halts the log although C has kept running (`KnownIssuesTest.twoSequencersCommitAfterOneOfThemRestarts`). This is an argument, and nothing was built.
+
+1. A is dead. B crashes, and returns with its disk.
+2. C is cut off while A and B commit a batch. A is then cut off, and B returns on a copy of its disk from before that batch.
+
+B and C have the same disks, memory and messages in both runs, and both are within the fault model. If they resume in the first, they lose an acknowledged batch in the second.
+`SequencerFailoverTest.emptyDiskDoesNotElectOutdatedFollower` is the second with an empty disk.
+
+| Way out | Why it is no fix |
+|---|---|
+| B and C commit the exclusion of a silent A, so that every later commit needs C | A and B then halt if C fails just as A returns, with no restart at all. A restart before the exclusion still halts. |
+| C vouches for B if it heard from B a moment before the restart | Safety would depend on clocks, and every failover would have to wait longer than a restart takes. |
+| The replicas or the archive vouch for B's log | They trail the log, and the one replica that answered the client can be cut off with A. |
+| A marker of a clean shutdown | An old copy of the disk can have it too. |

@@ -54,14 +54,16 @@ final class SequencerWarmUp implements Node, SequencerClient.Listener {
         List<Integer> sequencers = cluster.findNodes(Role.SEQUENCER).stream()
                 .map(NodeConfig::index)
                 .toList();
-        NodeRuntime replica =
-                group.createRuntime(cluster.findReplicas(0).getFirst().index());
+
         for (int sequencer : sequencers) {
             group.getNodes().put(sequencer, new SequencerNode(group.createRuntime(sequencer)));
-            replica.connect(sequencer)
-                    .send(new ByteWriter()
-                            .writeByte(MessageType.DURABLE_POSITIONS)
-                            .writeVarint(0));
+            for (NodeConfig replica : cluster.findReplicas(0)) {
+                group.createRuntime(replica.index())
+                        .connect(sequencer)
+                        .send(new ByteWriter()
+                                .writeByte(MessageType.DURABLE_POSITIONS)
+                                .writeVarint(0));
+            }
         }
         int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();
         var gateway = new SequencerWarmUp(group.createRuntime(gatewayIndex));

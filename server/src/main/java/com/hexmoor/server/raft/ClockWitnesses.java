@@ -71,6 +71,10 @@ final class ClockWitnesses {
         clocks.forEach(clock -> clock.onReply(link, epochMillis, nowMillis));
     }
 
+    void reduceLowerOffsets(long millis) {
+        clocks.forEach(clock -> clock.reduceLowerOffset(millis));
+    }
+
     private void updateSelection() {
         ClusterConfig cluster = runtime.getCluster();
         if (!cluster.equals(selectedCluster)) {

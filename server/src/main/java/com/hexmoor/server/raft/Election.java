@@ -43,6 +43,11 @@ final class Election {
         return hasWon;
     }
 
+    /** Describes the votes of this node's last candidacy. */
+    boolean hasTrustedMajority() {
+        return trustedVotes.cardinality() >= state.getMajority();
+    }
+
     void onNewTerm() {
         votedFor = NO_VOTE;
         postpone();
@@ -140,6 +145,6 @@ final class Election {
     }
 
     private boolean hasQuorum() {
-        return trustedVotes.cardinality() >= state.getMajority() || votes.cardinality() == state.getGroupSize();
+        return hasTrustedMajority() || votes.cardinality() == state.getGroupSize();
     }
 }

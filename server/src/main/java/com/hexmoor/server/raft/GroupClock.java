@@ -1,5 +1,6 @@
 package com.hexmoor.server.raft;
 
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,12 @@ final class GroupClock {
     /** A smaller difference between clocks does not stop the log, since a delayed message can look the same. */
     private static final long MIN_DISPUTE_MILLIS = 1000;
 
+    /** The caller updates this clock at least this often, so that a gap of MIN_JUMP_MILLIS is a pause or a jump. */
+    static final long MAX_UPDATE_INTERVAL_NANOS = 25_000_000;
+
+    /** After a gap, every clock that runs has answered a probe within this time. */
+    private static final long GAP_TIMEOUT_MILLIS = 500;
+
     private static final class PeerClock {
         long lowerOffset = UNKNOWN_OFFSET;
         long sampleMillis;
@@ -44,7 +51,7 @@ final class GroupClock {
         }
     }
 
-    final ClockWitnesses witnesses;
+    private final ClockWitnesses witnesses;
 
     private final NodeRuntime runtime;
     private final List<Integer> peers;
@@ -54,8 +61,15 @@ final class GroupClock {
     private final long[] upperBounds;
     private long groupOffset = UNKNOWN_OFFSET;
     private long lastUpdateMillis;
+    private long lastActiveMillis;
     private boolean hasSampledAllPeers;
     private boolean isDisputed;
+
+    /** The value of groupOffset before a gap, to which new samples may return it until gapDeadlineMillis. */
+    private long offsetBeforeGap = UNKNOWN_OFFSET;
+
+    private long gapDeadlineMillis;
+    private boolean hasProbedSinceGap;
 
     /** Whether this node's clock had jumped or drifted away from both peers, when neither was silent. */
     private boolean isOwnClockWrong;
@@ -86,6 +100,7 @@ final class GroupClock {
         int slot = peers.indexOf(peer);
         if (slot >= 0) {
             long nowMillis = getMonotonicMillis();
+            discountGap(nowMillis);
             peerClocks[slot].lowerOffset = epochMillis - nowMillis;
             peerClocks[slot].sampleMillis = nowMillis;
             updateOffset(nowMillis);
@@ -99,6 +114,7 @@ final class GroupClock {
         PeerClock clock = peerClocks[peers.indexOf(peer)];
         clock.upperOffset = epochMillis - requestNanos / 1_000_000;
         clock.probeMillis = getMonotonicMillis();
+        hasProbedSinceGap |= requestNanos / 1_000_000 >= gapDeadlineMillis - GAP_TIMEOUT_MILLIS;
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -113,12 +129,56 @@ final class GroupClock {
         return isDisputed;
     }
 
+    /** Returns whether the time may be behind by a pause of this node, because too few samples have arrived since. */
+    boolean isStale() {
+        long nowMillis = getMonotonicMillis();
+        discountGap(nowMillis);
+        return isBelowOffsetBeforeGap() && (nowMillis < gapDeadlineMillis || !hasProbedSinceGap);
+    }
+
+    void onWitnessReply(Link link, long epochMillis) {
+        discountGap(getMonotonicMillis());
+        witnesses.onReply(link, epochMillis);
+    }
+
+    void doWork(long nowNanos) {
+        discountGap(getMonotonicMillis());
+        witnesses.sendRequestsIfDue(nowNanos);
+    }
+
     /** Returns the most that two right clocks drift apart between the monotonic times fromMillis and toMillis. */
     static long computeSlewMillis(long fromMillis, long toMillis) {
         return toMillis / SLEW_INTERVAL_MILLIS - fromMillis / SLEW_INTERVAL_MILLIS;
     }
 
+    private boolean isBelowOffsetBeforeGap() {
+        return groupOffset < offsetBeforeGap - MIN_JUMP_MILLIS / 2;
+    }
+
+    /**
+     * A forward jump of the monotonic clock looks like a pause, and would move every extrapolated time. So the lower bounds
+     * do not advance during a gap; the upper bounds hold in both cases.
+     */
+    private void discountGap(long nowMillis) {
+        long gapMillis = nowMillis - lastActiveMillis;
+        lastActiveMillis = nowMillis;
+        if (gapMillis < MIN_JUMP_MILLIS || groupOffset == UNKNOWN_OFFSET) {
+            return;
+        }
+        if (nowMillis >= gapDeadlineMillis || !isBelowOffsetBeforeGap()) {
+            hasProbedSinceGap = false;
+            offsetBeforeGap = groupOffset;
+            gapDeadlineMillis = nowMillis + GAP_TIMEOUT_MILLIS;
+        }
+        groupOffset -= gapMillis;
+        for (PeerClock clock : peerClocks) {
+            clock.lowerOffset -= clock.lowerOffset == UNKNOWN_OFFSET ? 0 : gapMillis;
+        }
+        witnesses.reduceLowerOffsets(gapMillis);
+    }
+
     private void updateOffset(long nowMillis) {
+        discountGap(nowMillis);
         long ownOffset = runtime.getEpochMillis() - nowMillis;
         correctDrift(nowMillis, ownOffset);
         // A median can replace a sample only once it has been taken over every clock.

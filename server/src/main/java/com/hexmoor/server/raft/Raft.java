@@ -85,9 +85,14 @@ public final class Raft {
         return state.clock.isDisputed();
     }
 
+    /** Returns whether a batch should wait for the peers' next messages, which correct the time after a pause. */
+    public boolean isTimeStale() {
+        return state.clock.isStale();
+    }
+
     /** Handles a reply to FETCH_CLOCK. */
     public void onClock(Link link, long epochMillis) {
-        state.clock.witnesses.onReply(link, epochMillis);
+        state.clock.onWitnessReply(link, epochMillis);
     }
 
     public boolean isLeader() {
@@ -97,6 +102,11 @@ public final class Raft {
     /** Returns whether this node's votes and acknowledgements count toward a majority. */
     public boolean isTrusted() {
         return restartRule.isTrusted();
+    }
+
+    /** Returns whether this leader had two trusted votes. Otherwise a majority of the disks may have lost entries. */
+    public boolean wasElectedByTrustedMajority() {
+        return election.hasTrustedMajority();
     }
 
     /** Returns whether this node is a leader with recent replies, or has caught up with a live one. */
@@ -231,16 +241,19 @@ public final class Raft {
         state.sendHeldMessages();
         restartRule.sendQueries(nowNanos);
         clockProbes.forEach(probe -> probe.sendRequestIfDue(nowNanos));
-        state.clock.witnesses.sendRequestsIfDue(nowNanos);
+        state.clock.doWork(nowNanos);
+        long clockDeadlineNanos = nowNanos + GroupClock.MAX_UPDATE_INTERVAL_NANOS;
         if (leader != null) {
-            return leader.replicate(nowNanos, expectsAppend);
+            return Math.min(clockDeadlineNanos, leader.replicate(nowNanos, expectsAppend));
         }
         if (follower != null) {
             follower.acknowledge();
         }
         // An election should not have to wait for a handshake.
         state.peers.forEach(state.links::getLink);
-        return Math.min(election.checkTimer(nowNanos), nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
+        return Math.min(
+                Math.min(clockDeadlineNanos, election.checkTimer(nowNanos)),
+                nowNanos + 2 * state.timeout.getHeartbeatIntervalNanos());
     }
 
     /** Adds one sentence for each fault, and each condition that this node waits for. */

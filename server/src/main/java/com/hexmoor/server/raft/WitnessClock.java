@@ -43,6 +43,10 @@ final class WitnessClock {
         return upperOffset + GroupClock.computeSlewMillis(sampleMillis, nowMillis);
     }
 
+    void reduceLowerOffset(long millis) {
+        lowerOffset -= millis;
+    }
+
     /** Sends a request, unless the previous one is unanswered. */
     void sendRequest(long nowMillis) {
         Link link = links.getLink(peer);

@@ -43,6 +43,7 @@ final class LogRetention {
     private boolean areFixedSettingsConfirmed;
     private long highestReportedPosition;
     private boolean hasInformativeReport;
+    private final BitSet reportedSlots = new BitSet();
     private List<Raft.IndexRange> neededGaps = List.of();
 
     LogRetention(NodeRuntime runtime, Raft raft, SegmentLog log) {
@@ -59,17 +60,22 @@ final class LogRetention {
         NodeConfig peer = runtime.getCluster().nodes().get(link.getPeer());
         // A node that has no replica yet knows nothing about the log.
         boolean isInformative = !(peer.role().hostsReplicas() && peer.ledgers().isEmpty());
+        boolean hasPosition = false;
         for (int remaining = message.readCount(); remaining > 0; remaining--) {
             int ledger = message.readVarintAsInt();
             long position = message.readVarint();
             // A restarted replica reports 0 until it has replayed its history.
             isInformative &= position > 0;
+            hasPosition |= position > 0;
             ledgers.get(ledger).addReport(link.getPeer(), runtime.getPeerLayoutVersion(link), position);
         }
         while (message.hasRemaining()) {
             ledgers.get(message.readVarintAsInt()).setBackfilling(link.getPeer());
         }
         hasInformativeReport |= isInformative;
+        if (isInformative || hasPosition) {
+            reportedSlots.set(peer.getReplicaSlot());
+        }
         // From protocol version 3 on, only nodes with equal values have a link.
         areFixedSettingsConfirmed |= isInformative && runtime.getProtocolVersion(link) >= 3;
         highestReportedPosition = ledgers.stream()
@@ -81,6 +87,15 @@ final class LogRetention {
     /** Returns whether some ledger node has reported how far all of its replicas have executed. */
     boolean hasInformativeReport() {
         return hasInformativeReport;
+    }
+
+    /** One zone may have been cut off with this sequencer, and so lack the same entries. A standby counts as a zone. */
+    boolean hasReportsFromTwoZones() {
+        return reportedSlots.cardinality() >= 2;
+    }
+
+    void resetReportedZones() {
+        reportedSlots.clear();
     }
 
     /** Returns whether a ledger node has opened its data with this node's values of the settings that cannot change. */

@@ -81,6 +81,7 @@ final class Proposer {
         boolean needsLogId = state.getLogId() == 0 && runtime.getArchive() != null;
         appendNoOp(
                 needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
+                raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
                 state.getFixedSettings());
         String adminHash = runtime.getCluster().adminTokenHash();
         if (state.getTokens().findByHash(adminHash) == null) {
@@ -172,7 +173,10 @@ final class Proposer {
     /** Records this node's {@link FixedSettings}, unless the log has some. */
     void recordFixedSettings() {
         if (state.getFixedSettings() == null) {
-            appendNoOp(state.getLogId(), FixedSettings.of(runtime.getCluster().settings()));
+            appendNoOp(
+                    state.getLogId(),
+                    state.getRestartTerm(),
+                    FixedSettings.of(runtime.getCluster().settings()));
         }
     }
 
@@ -195,6 +199,9 @@ final class Proposer {
             pendingChunks.clear();
             lastPendingNumbers.clear();
             pendingBytes = 0;
+            return Long.MAX_VALUE;
+        }
+        if (raft.isTimeStale()) {
             return Long.MAX_VALUE;
         }
         if (isLedgerCreationDeferred) {
@@ -242,8 +249,8 @@ final class Proposer {
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
         }
-        if (raft.isTimeDisputed()) {
-            return new Reply.Failure(ErrorCode.OVERLOADED, "the sequencers' clocks disagree");
+        if (raft.isTimeDisputed() || raft.isTimeStale()) {
+            return new Reply.Failure(ErrorCode.OVERLOADED, "the leader waits for other nodes' clocks");
         }
         if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
             String message =
@@ -276,11 +283,11 @@ final class Proposer {
         createMissingLedgers();
     }
 
-    private void appendNoOp(long logId, @Nullable FixedSettings settings) {
+    private void appendNoOp(long logId, long restartTerm, @Nullable FixedSettings settings) {
         appendEntry(
                 SequencerState.NO_OP_ENTRY,
                 state.getPosition(),
-                state.encodeNoOp(LogEntry.createBuffer(256), logId, settings));
+                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, settings));
     }
 
     private void appendPendingBatch() {
@@ -318,8 +325,8 @@ final class Proposer {
             ByteWriter snapshot = state.encodeSnapshot(LogEntry.createBuffer(1024));
             state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
             if (type != SequencerState.NO_OP_ENTRY) {
-                ByteWriter noOp =
-                        state.encodeNoOp(LogEntry.createBuffer(256), state.getLogId(), state.getFixedSettings());
+                ByteWriter noOp = state.encodeNoOp(
+                        LogEntry.createBuffer(256), state.getLogId(), state.getRestartTerm(), state.getFixedSettings());
                 state.applyEntry(raft.append(SequencerState.NO_OP_ENTRY, state.getPosition(), noOp), (_, _) -> {});
             }
         }

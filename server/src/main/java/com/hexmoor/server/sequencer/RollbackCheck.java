@@ -20,10 +20,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether the log may lack operations that the archive has. Once all sequencers have restarted, only the archive
- * tells current disks from old or empty ones. So after each start a sequencer needs the archive's answer, or that of a
- * peer which has been running since the log passed this check. One without archive_url takes the archive's answer from
- * a peer that has the setting.
+ * Decides whether the log may lack operations that the archive has. Once two sequencers have restarted together, only
+ * the archive tells current disks from old or empty ones. So after each start, and each election without two trusted votes,
+ * a sequencer needs a new answer from the archive, or that of a peer which knows that the log has passed this check since.
+ * One without archive_url takes the archive's answer from a peer that has the setting.
  */
 final class RollbackCheck {
     private static final long QUERY_INTERVAL_NANOS = 200_000_000;
@@ -49,7 +49,12 @@ final class RollbackCheck {
     /** Whether a leader has passed the check, and some sequencer has been running at all times since then. */
     private volatile boolean hasPassed;
 
-    private volatile boolean hasArchiveAnswered;
+    /** The highest {@link SequencerState#getRestartTerm}. A result from before it is void. */
+    private volatile long restartTerm;
+
+    /** The value of restartTerm at the start of the last complete read. */
+    private volatile long answeredRestartTerm = -1;
+
     private volatile StoreState storeState = StoreState.PERMANENT;
     private volatile boolean isStoreMissingOnPeer;
 
@@ -101,6 +106,21 @@ final class RollbackCheck {
         logEndState = state;
     }
 
+    /** Returns whether term voids an earlier pass. */
+    boolean updateRestartTerm(long term) {
+        if (term <= restartTerm) {
+            return false;
+        }
+        boolean hadPassed = hasPassed;
+        hasPassed = false;
+        restartTerm = term;
+        return hadPassed;
+    }
+
+    boolean hasArchiveAnswered() {
+        return answeredRestartTerm == restartTerm;
+    }
+
     void markPassed() {
         hasPassed = true;
     }
@@ -113,7 +133,7 @@ final class RollbackCheck {
     /** Any thread may call it. */
     boolean isAwaitingArchive() {
         return !hasPassed
-                && !hasArchiveAnswered
+                && !hasArchiveAnswered()
                 && runtime.getNanoTime() < overrideNanos
                 && (runtime.getArchive() != null || peers.stream().anyMatch(runtime::hasPeerArchive));
     }
@@ -164,6 +184,7 @@ final class RollbackCheck {
 
     /** Reads the head of store with reader, and records it. It blocks, and is for one background thread. */
     ArchiveHead readHead(Archive store, Function<Archive, ArchiveHead> reader) {
+        long readRestartTerm = restartTerm;
         storeState = store.getStoreState();
         if (storeState != StoreState.MISSING) {
             isStoreMissingOnPeer = false;
@@ -172,8 +193,9 @@ final class RollbackCheck {
         long position = head.listOwners().isEmpty() ? ArchivedHistory.findLastTailPosition(store) : head.getPosition();
         archivedPosition = Math.max(archivedPosition, position);
         archivedLeaderPosition = Math.max(archivedLeaderPosition, head.getLeaderPosition());
-        List<ArchivedState> states =
-                hasArchiveAnswered ? Stream.ofNullable(head.leaderState).toList() : head.readNewestStates(store);
+        List<ArchivedState> states = answeredRestartTerm == readRestartTerm
+                ? Stream.ofNullable(head.leaderState).toList()
+                : head.readNewestStates(store);
         for (ArchivedState state : states) {
             archivedVersionsByLogId.merge(
                     state.logId(),
@@ -181,7 +203,7 @@ final class RollbackCheck {
                     CommandVersions::mergeMaximum);
         }
         if (storeState == StoreState.PERMANENT && store.getStoreState() == StoreState.PERMANENT) {
-            hasArchiveAnswered = true;
+            answeredRestartTerm = readRestartTerm;
         }
         return head;
     }
@@ -198,8 +220,11 @@ final class RollbackCheck {
     /** Appends this sequencer's result to a LOG_END message. */
     ByteWriter encodeResult(ByteWriter message) {
         message.writeBoolean(hasPassed && runtime.getArchive() != null).writeBoolean(storeState == StoreState.MISSING);
-        // readHead sets hasArchiveAnswered last, so it is read first.
-        message.writeBoolean(hasPassed).writeBoolean(hasArchiveAnswered).writeVarint(archivedPosition);
+        // readHead sets answeredRestartTerm last, so it is read first.
+        message.writeVarint(restartTerm)
+                .writeBoolean(hasPassed)
+                .writeBoolean(hasArchiveAnswered())
+                .writeVarint(archivedPosition);
         var versionsByLogId = new TreeMap<>(archivedVersionsByLogId);
         message.writeVarint(versionsByLogId.size());
         versionsByLogId.forEach((logId, versions) ->
@@ -212,13 +237,18 @@ final class RollbackCheck {
         message.readVarint();
         message.readLong();
         // A peer with link protocol version 2 sends no result.
-        if (message.hasRemaining()) {
-            if (message.readBoolean()) {
-                hasPassed = true;
-            }
-            if (message.readBoolean() && storeState == StoreState.MISSING) {
-                isStoreMissingOnPeer = true;
-            }
+        if (!message.hasRemaining()) {
+            return;
+        }
+        boolean hasPeerPassed = message.readBoolean();
+        if (message.readBoolean() && storeState == StoreState.MISSING) {
+            isStoreMissingOnPeer = true;
+        }
+        if (message.hasRemaining() && message.readVarint() < restartTerm) {
+            return;
+        }
+        if (hasPeerPassed) {
+            hasPassed = true;
         }
         if (message.hasRemaining() && runtime.getArchive() == null) {
             adoptPeerAnswer(message);
@@ -236,7 +266,7 @@ final class RollbackCheck {
                         new CommandVersions(message.readVarint(), message.readVarint()),
                         CommandVersions::mergeMaximum);
             }
-            hasArchiveAnswered = true;
+            answeredRestartTerm = restartTerm;
         }
     }
 
@@ -252,7 +282,7 @@ final class RollbackCheck {
                             + ": the sequencers have lost data, and admit nothing. Restore from the archive, or set another archive_url to abandon it.");
         } else if (isAwaitingArchive()) {
             problems.add(
-                    "After a start of all sequencers, the log admits nothing until the archive has answered, because that"
+                    "After a start of two or all sequencers, the log admits nothing until the archive has answered, because that"
                             + " may hold later operations. Restore access to it, or set trusted_sequencers if their disks are certainly current.");
         }
     }

@@ -135,12 +135,17 @@ public final class SequencerNode implements Node {
         if (settingConflict != null) {
             return Long.MAX_VALUE;
         }
-        archiver.startFirstRead();
+
         // The first leader of a restored cluster needs its tokens.
         if (log.getLastIndex() > 0 || archiver.loadInitialState() != null) {
             raft.updateState();
         }
         updateProposer();
+        long restartTerm = (proposer == null ? committedState : proposer.getState()).getRestartTerm();
+        if (rollbackCheck.updateRestartTerm(restartTerm)) {
+            retention.resetReportedZones();
+        }
+        archiver.startCheckRead();
         if (roundTrips.checkLeader(raft.hasHealthyQuorum(), committedState.getPosition(), nowNanos)) {
             raft.transferLeadership();
         }
@@ -201,8 +206,8 @@ public final class SequencerNode implements Node {
             problems.add("A replica has executed through position " + retention.getHighestReportedPosition()
                     + ", but the log ends at " + log.getLastPosition()
                     + ": the sequencers have lost data, and admit nothing until their disks are restored.");
-        } else if (raft.isLeader() && !isLogVerified()) {
-            problems.add("Admits nothing until it has committed in its term and a ledger replica has reported.");
+        } else if (raft.isLeader() && !(isLogVerified() && retention.hasReportsFromTwoZones())) {
+            problems.add("Admits nothing until it has committed in its term and replicas in two zones have reported.");
         }
         boolean isReady = retention.hasRecovered()
                 && !raft.hasDamagedSegment()
@@ -325,6 +330,7 @@ public final class SequencerNode implements Node {
                 && raft.hasHealthyQuorum()
                 && !isStopping
                 && isLogVerified()
+                && retention.hasReportsFromTwoZones()
                 && currentProposer.canAppendBatch());
         return isDiskBehind || raft.isTransferring() ? Long.MAX_VALUE : currentProposer.appendBatches(nowNanos);
     }

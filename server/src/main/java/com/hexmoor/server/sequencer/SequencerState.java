@@ -43,6 +43,7 @@ final class SequencerState {
     private @Nullable Layout layout;
     private long logId;
     private long lastIndex;
+    private long restartTerm;
 
     /** By ledger, the time of the last batch that names it; 0 or absent if that is unknown. */
     private long[] lastBatchTimes = {};
@@ -74,6 +75,11 @@ final class SequencerState {
     /** Returns {@link ArchivedState#logId()}, or 0 until a leader with an archive has opened a term. */
     long getLogId() {
         return logId;
+    }
+
+    /** Returns the last term whose leader was elected without two trusted votes, or 0 if that is unknown. */
+    long getRestartTerm() {
+        return restartTerm;
     }
 
     /** Returns null until a leader has recorded the values that a replica with data uses. */
@@ -137,11 +143,11 @@ final class SequencerState {
     }
 
     /**
-     * Writes the payload of a no-op: long log id, the count and varint time of each ledger's last batch, and any fixed
-     * settings. The last two are not in the snapshot, because the previous release ignores added fields only here.
+     * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
+     * and any fixed settings. The snapshot has only the first, because the previous release cannot read a longer one.
      */
-    ByteWriter encodeNoOp(ByteWriter out, long newLogId, @Nullable FixedSettings settings) {
-        out.writeLong(newLogId).writeVarint(lastBatchTimes.length);
+    ByteWriter encodeNoOp(ByteWriter out, long newLogId, long newRestartTerm, @Nullable FixedSettings settings) {
+        out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
         Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
         return settings == null ? out : settings.encode(out);
     }
@@ -160,6 +166,7 @@ final class SequencerState {
         copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
         copy.lastBatchTimes = lastBatchTimes.clone();
         copy.fixedSettings = fixedSettings;
+        copy.restartTerm = restartTerm;
         copy.lastIndex = lastIndex;
         return copy;
     }
@@ -167,6 +174,7 @@ final class SequencerState {
     private void applyNoOp(ByteReader in) {
         logId = in.hasRemaining() ? in.readLong() : logId;
         if (in.hasRemaining()) {
+            restartTerm = in.readVarint();
             lastBatchTimes = new long[in.readCount()];
             Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
         }

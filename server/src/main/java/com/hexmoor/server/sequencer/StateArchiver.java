@@ -60,7 +60,7 @@ public final class StateArchiver {
     private @Nullable StateVersion polledVersion;
 
     private long nextPollNanos;
-    private boolean hasStartedFirstRead;
+    private long nextCheckNanos;
     private long firstUploadNanos;
     private long uploadedPosition;
     private long nextPositionNanos;
@@ -109,20 +109,24 @@ public final class StateArchiver {
         return null;
     }
 
-    /** Reads the archived state once, so that it is known by the time that this node leads. */
-    void startFirstRead() {
+    /** Reads the archived state until the rollback check has an answer. A follower does too, since it may lead next. */
+    void startCheckRead() {
         Archive store = archive;
-        if (store != null && !hasStartedFirstRead) {
-            hasStartedFirstRead = true;
-            Runnable task = () -> {
-                try {
-                    rollbackCheck.readHead(store, ArchiveHead::read);
-                } catch (ArchiveException unavailable) {
-                    // Each upload reads it again, and reports the failure.
-                }
-            };
-            queue.execute(task, () -> {});
+        if (store == null || rollbackCheck.hasArchiveAnswered() || runtime.getNanoTime() < nextCheckNanos) {
+            return;
         }
+        nextCheckNanos = Long.MAX_VALUE;
+        queue.compute(
+                () -> {
+                    try {
+                        rollbackCheck.readHead(store, ArchiveHead::read);
+                        return rollbackCheck.getStoreState() == Archive.StoreState.PERMANENT;
+                    } catch (ArchiveException unavailable) {
+                        // Each upload reads it again, and reports the failure.
+                        return false;
+                    }
+                },
+                isAnswered -> nextCheckNanos = isAnswered ? 0 : runtime.getNanoTime() + RETRY_INTERVAL_NANOS);
     }
 
     /** Delays the first upload, which would compete with the election's backlog. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
 import java.util.List;
@@ -248,7 +249,7 @@ class SequencerClockTest {
     @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS, 0})
     void sequencersThatStartWithDifferentClocksWaitForWitnesses(long offsetMillis) {
         List<SimulatedMachine> paused =
-                findMachines(node -> node.role() == Role.RELAY || (node.role() == Role.LEDGER && node.zone() > 0));
+                findMachines(node -> node.role() == Role.RELAY || (node.role() == Role.LEDGER && node.zone() == 2));
         paused.forEach(SimulatedMachine::pause);
         IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).crash());
         setClockOffsets(node -> node.index() < 2, offsetMillis);
@@ -268,6 +269,39 @@ class SequencerClockTest {
         group.scheduler.runFor(30 * SECOND);
         group.cluster.getNetwork().setExtraLatencyNanos(firstFollower, 0);
         group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, false", "900, false", "3600000, false", "60, true", "3600000, true"})
+    void ignoresJumpOfTheLeadersClockSource(long jumpMillis, boolean isFollowerDead) {
+        if (isFollowerDead) {
+            crashSecondFollowerWithLeaderOffset(0);
+        }
+        checkBatchTimeAfterClockSourceJump(jumpMillis);
+        group.scheduler.runFor(5 * SECOND);
+        checkBatchTime();
+    }
+
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresShortJumpOfTheLeadersClockSource() {
+        checkBatchTimeAfterClockSourceJump(20);
+    }
+
+    @Test
+    void pauseOfAllSequencersDoesNotHoldTheTimeBack() {
+        IntStream.range(0, 3).forEach(sequencer -> group.getMachine(sequencer).pause());
+        group.scheduler.runFor(2 * SECOND);
+        group.getMachine(leader).resume();
+        group.scheduler.schedule(SECOND / 100, group.getMachine(firstFollower)::resume);
+        group.scheduler.schedule(SECOND / 100, group.getMachine(secondFollower)::resume);
+        checkBatchTime();
+    }
+
+    private void checkBatchTimeAfterClockSourceJump(long jumpMillis) {
+        group.scheduler.runFor(SECOND);
+        group.getMachine(leader).getRunningProcess().advanceClockSource(jumpMillis * (SECOND / 1000));
         checkBatchTime();
     }
 

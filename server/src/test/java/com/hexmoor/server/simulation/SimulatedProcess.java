@@ -48,6 +48,7 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
     private boolean workRequested;
     private long timerNanos = Long.MAX_VALUE;
     private long workCallCount;
+    private long clockSourceJumpNanos;
     private long driftStartNanos;
     private long driftPartsPerMillion;
 
@@ -124,8 +125,13 @@ public final class SimulatedProcess implements NodeRuntime, LinkOwner {
         driftPartsPerMillion = partsPerMillion;
     }
 
+    /** Makes the wall clock and the monotonic clock jump forward together. */
+    public void advanceClockSource(long jumpNanos) {
+        clockSourceJumpNanos += jumpNanos;
+    }
+
     private long getDriftNanos() {
-        return (scheduler.getNowNanos() - driftStartNanos) * driftPartsPerMillion / 1_000_000;
+        return clockSourceJumpNanos + (scheduler.getNowNanos() - driftStartNanos) * driftPartsPerMillion / 1_000_000;
     }
 
     /** Returns the wall-clock time of a machine whose clock has never jumped. */

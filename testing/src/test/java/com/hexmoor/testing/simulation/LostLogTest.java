@@ -107,11 +107,11 @@ class LostLogTest {
         assertThat(calls).noneMatch(SimulatedClient.Call::isFinished);
     }
 
-    /** Gives each sequencer one report that names no position, in place of those of the ledger nodes. */
+    /** Gives each sequencer a report from every zone that names no position, in place of those of the ledger nodes. */
     private static void withholdDurablePositions(SimulationContext context) {
-        SimulatedProcess sender = context.findMachines(node -> node.role() == Role.RELAY)
-                .getFirst()
-                .getRunningProcess();
+        List<SimulatedProcess> senders = context.findMachines(node -> node.role() == Role.RELAY).stream()
+                .map(SimulatedMachine::getRunningProcess)
+                .toList();
         var report = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(0);
         for (NodeConfig sequencer : context.getCluster().getConfig().findNodes(Role.SEQUENCER)) {
             for (SimulatedMachine host :
@@ -121,8 +121,8 @@ class LostLogTest {
             context.getScheduler()
                     .schedule(
                             SECOND / 10,
-                            () -> sender.execute(
-                                    () -> sender.connect(sequencer.index()).send(report)));
+                            () -> senders.forEach(sender -> sender.execute(
+                                    () -> sender.connect(sequencer.index()).send(report))));
         }
     }
 

@@ -2,6 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Every node returns on a copy of its disk that lacks acknowledged transfers. The last test is the control. */
+/** Every node returns on a copy of its disk that lacks acknowledged transfers.  */
 class UndetectedRollbackTest {
     private static final String PROMISE = "a rolled-back cluster admits nothing";
 
@@ -81,6 +82,18 @@ class UndetectedRollbackTest {
                 () -> sendRequest(new Request.RevokeToken(created.token().id())));
         cluster.context.getCluster().getArchive().delete(ArchivedState.KEY);
         requireNoAdmission();
+    }
+
+    @Test
+    void readWithAKnownPositionShowsARollbackOfUnarchivedTransfers() {
+        rollBackDisks(0);
+        long knownPosition =
+                cluster.workload.getCalls().getLast().getLastResult().position();
+        machines.forEach(machine -> machine.start(NodeFactory::createNode));
+        scheduler.runFor(5 * SECOND);
+
+        var read = new Request.ReadBalances(knownPosition, List.of(new Request.AccountKey(0, 1)));
+        assertThatThrownBy(() -> sendRequest(read)).hasMessageContaining("past the log's end");
     }
 
     private Reply sendRequest(Request request) {
