@@ -3,20 +3,18 @@ package com.hexmoor.server.storage;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A read-only file that has a descriptor only during a call, unless its content may still be replaced. Thread-safe. */
+/** A read-only file that has a descriptor only during a call. Thread-safe. */
 final class OnDemandFile implements DiskFile {
     private final Supplier<@Nullable DiskFile> opener;
-    private final Predicate<DiskFile> isFinal;
-    private @Nullable DiskFile retained;
+    private final Runnable onClose;
 
-    OnDemandFile(Supplier<@Nullable DiskFile> opener, Predicate<DiskFile> isFinal) {
+    OnDemandFile(Supplier<@Nullable DiskFile> opener, Runnable onClose) {
         this.opener = opener;
-        this.isFinal = isFinal;
+        this.onClose = onClose;
     }
 
     @Override
@@ -44,29 +42,15 @@ final class OnDemandFile implements DiskFile {
 
     @Override
     public synchronized void close() {
-        if (retained != null) {
-            retained.close();
-            retained = null;
-        }
+        onClose.run();
     }
 
     /** Returns 0 if the file is absent, and throws {@link CorruptDataException} if it is unavailable. */
     private synchronized long useFile(ToLongFunction<DiskFile> action) {
-        DiskFile file = retained != null ? retained : opener.get();
-        if (file == null) {
-            return 0;
-        }
-        try {
-            if (retained == null && !isFinal.test(file)) {
-                retained = file;
-            }
-            return action.applyAsLong(file);
+        try (DiskFile file = opener.get()) {
+            return file == null ? 0 : action.applyAsLong(file);
         } catch (ArchiveException failure) {
             throw new CorruptDataException("a snapshot cannot read an archived file: " + failure.getMessage());
-        } finally {
-            if (retained == null) {
-                file.close();
-            }
         }
     }
 }

@@ -3,7 +3,6 @@ package com.hexmoor.server.storage;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.DiskFile;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +35,10 @@ public record SnapshotFile(String name, DiskFile file, long byteCount, boolean i
 
     /**
      * Returns a file that any thread opens for each read, for the kinds of file whose number grows with the history. If
-     * opener returns null, the file is empty. A handle that isFinal refuses is kept, because its file may be replaced.
+     * opener returns null, the file is empty. Calls of opener and onClose never overlap.
      */
     public static SnapshotFile openOnDemand(
-            String name, boolean isCanonical, Supplier<@Nullable DiskFile> opener, Predicate<DiskFile> isFinal) {
-        return new SnapshotFile(name, new OnDemandFile(opener, isFinal), WHOLE_FILE, isCanonical);
+            String name, boolean isCanonical, Supplier<@Nullable DiskFile> opener, Runnable onClose) {
+        return new SnapshotFile(name, new OnDemandFile(opener, onClose), WHOLE_FILE, isCanonical);
     }
 }

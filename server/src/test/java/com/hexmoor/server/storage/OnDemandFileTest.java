@@ -10,20 +10,17 @@ import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OnDemandFileTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void onlyAFileThatMayBeReplacedStaysOpen(boolean isFinal) {
+    @Test
+    void fileIsOpenOnlyDuringACall() {
         var disk = new SimulatedDisk(new Random(1));
         disk.replaceFile("segment", new byte[10]);
-        try (var file = new OnDemandFile(() -> disk.open("segment"), _ -> isFinal)) {
+        try (var file = new OnDemandFile(() -> disk.open("segment"), () -> {})) {
             assertThat(file.getSize()).isEqualTo(10);
-            assertThat(disk.countOpenFiles()).isEqualTo(isFinal ? 0 : 1);
+            assertThat(disk.countOpenFiles()).isZero();
             disk.replaceFile("segment", new byte[20]);
-            assertThat(file.getSize()).isEqualTo(isFinal ? 20 : 10);
+            assertThat(file.getSize()).isEqualTo(20);
         }
         assertThat(disk.countOpenFiles()).isZero();
     }
@@ -35,7 +32,7 @@ class OnDemandFileTest {
         archive.getObjects().put("segment", new byte[10]);
         DiskFile object = ArchiveCache.openSequential(archive, "segment");
         archive.setFailureProbability(1);
-        var file = new OnDemandFile(() -> object, _ -> true);
+        var file = new OnDemandFile(() -> object, () -> {});
         assertThatThrownBy(() -> file.read(0, new byte[10], 0, 10)).isInstanceOf(CorruptDataException.class);
     }
 }

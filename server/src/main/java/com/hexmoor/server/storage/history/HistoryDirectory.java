@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryDirectory {
     private static final String UNNAMED_FILE_NAME = "unnamed.tmp";
+    private static final String LINK_SUFFIX = ".link";
     private static final int MAX_UNSYNCED_FILES = 16;
 
     /** A process's histories sync one at a time, so that they do not fill the queue of a disk that the log shares. */
@@ -24,6 +25,7 @@ final class HistoryDirectory {
     private final List<SharedFile> unsyncedFiles = new ArrayList<>();
     private boolean isDirectoryUnsynced;
     private boolean isClosed;
+    private long linkCount;
 
     HistoryDirectory(Disk disk, String directory) {
         this.disk = disk;
@@ -60,6 +62,22 @@ final class HistoryDirectory {
         SharedFile created = create(UNNAMED_FILE_NAME);
         delete(UNNAMED_FILE_NAME);
         return created;
+    }
+
+    /** Returns the name of a new temporary hard link to the file name, or null if that is absent. */
+    synchronized @Nullable String createLink(String name) {
+        checkOpen();
+        if (!disk.exists(getPath(name))) {
+            return null;
+        }
+        String linkName = linkCount++ + LINK_SUFFIX;
+        disk.link(getPath(name), getPath(linkName));
+        return linkName;
+    }
+
+    /** Deletes the links of an earlier opening of this directory. */
+    void deleteLinks() {
+        listNames().stream().filter(name -> name.endsWith(LINK_SUFFIX)).forEach(this::delete);
     }
 
     synchronized void delete(String name) {

@@ -93,6 +93,7 @@ final class SegmentStore {
     /** Completes the journal's prefixes: a snapshot omits archived segments, and a crash can interrupt a deletion. */
     void restoreState(JournalState state) {
         SnapshotBase base = SnapshotBase.readFiles(directory.owner, directory::openIfPresent);
+        directory.deleteLinks();
         recovered = new SegmentPrefix(state.activeNumber, state.activeAfterPosition, 0);
         if (base.omitted().segmentCount() > state.deleted.segmentCount()) {
             verifyOmittedPrefix(base);
@@ -296,7 +297,7 @@ final class SegmentStore {
                 return null;
             }
         };
-        return SnapshotFile.openOnDemand(name, false, opener, _ -> true);
+        return SnapshotFile.openOnDemand(name, false, opener, () -> {});
     }
 
     private SnapshotFile openFullSegment(long number, boolean isDurable) {
@@ -306,11 +307,8 @@ final class SegmentStore {
             DiskFile file = openFile(number, HistoryFormat.SEGMENT_SUFFIX).file;
             return new SnapshotFile(name, file, file.getSize(), false);
         }
-        return SnapshotFile.openOnDemand(
-                name,
-                number < sealed.segmentCount(),
-                () -> openForSnapshot(number),
-                file -> SegmentFooter.read(file, name).isDecided());
+        var segment = new SnapshotSegment(directory, name, () -> openForSnapshot(number));
+        return SnapshotFile.openOnDemand(name, number < sealed.segmentCount(), segment::openFile, segment::deleteLink);
     }
 
     /** A segment that was deleted since the snapshot is read from the archive. Any failure is the snapshot's damage. */

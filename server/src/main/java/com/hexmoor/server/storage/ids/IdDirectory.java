@@ -101,7 +101,7 @@ final class IdDirectory {
     SnapshotFile openSnapshotFile(String name) {
         if (SealedName.isValid(name)) {
             // If the file is archived and deleted before it is read, the copy fails, and the next one omits it.
-            return SnapshotFile.openOnDemand(name, false, () -> openFile(name).handle, _ -> true);
+            return SnapshotFile.openOnDemand(name, false, () -> openFile(name).handle, () -> {});
         }
         IdFile file = openFile(name);
         return new SnapshotFile(name, file.handle, file.handle.getSize(), false);
