@@ -269,6 +269,10 @@ public final class Raft {
                     "Admits nothing: the sequencers' clocks differ by over 1 s, and too few relays and ledger nodes"
                             + " answer to decide between them.");
         }
+        String diskProblem = log.getWriter().syncTimer.getProblem(state.runtime.getNanoTime());
+        if (diskProblem != null) {
+            problems.add("The log " + diskProblem + ".");
+        }
         if (log.getDiskSpace() != DiskSpace.SUFFICIENT) {
             problems.add("The disk has less free space than log_minimum_free_bytes.");
         }
