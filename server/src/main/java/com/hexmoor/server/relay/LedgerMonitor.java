@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * its reads, and compares their state hashes. None of this affects an outcome.
  */
 final class LedgerMonitor {
+    /** A replica that stays at one position behind a sibling for this long has stopped executing, although it reports. */
+    private static final long STOPPED_NANOS = 1_000_000_000;
+
     /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
@@ -58,6 +61,13 @@ final class LedgerMonitor {
     }
 
     void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
+        long position = report.executedPosition();
+        if (replica.report == null
+                || replica.report.executedPosition() != position
+                || replicas.stream()
+                        .allMatch(other -> other.report == null || other.report.executedPosition() <= position)) {
+            replica.progressNanos = nowNanos;
+        }
         replica.report = report;
         replica.reportNanos = nowNanos;
         replica.lagAtReportNanos = window.getLagNanos(report.executedPosition(), nowNanos);
@@ -152,6 +162,8 @@ final class LedgerMonitor {
     private ClusterHealth.Load describeLoad() {
         long backlogMillis = Integer.MAX_VALUE;
         ReplicaReport fullest = null;
+        // Gateways count their openings until this position passes them, which a stopped replica's never does.
+        ReplicaReport fullestExecuting = null;
         IdStatus ids = IdStatus.NONE;
         // A rebuilt replica has its old history only in the archive, and must not slow the two that have it locally.
         int unstalledCount = 0;
@@ -167,13 +179,17 @@ final class LedgerMonitor {
             if (fullest == null || report.freeAccountCount() < fullest.freeAccountCount()) {
                 fullest = report;
             }
+            if (replica.reportNanos - replica.progressNanos < STOPPED_NANOS
+                    && (fullestExecuting == null || report.freeAccountCount() < fullestExecuting.freeAccountCount())) {
+                fullestExecuting = report;
+            }
         }
         return fullest == null
                 ? ClusterHealth.Load.NONE
                 : new ClusterHealth.Load(
                         (int) backlogMillis,
                         fullest.freeAccountCount(),
-                        fullest.executedPosition(),
+                        Objects.requireNonNullElse(fullestExecuting, fullest).executedPosition(),
                         unstalledCount >= 2 ? new IdStatus(ids.coverPosition(), false) : ids,
                         live.stream()
                                 .allMatch(

@@ -72,6 +72,10 @@ final class ReplicaPeer {
     HeapCredit credit = HeapCredit.UNKNOWN;
     long reportNanos;
     long lagAtReportNanos;
+
+    /** When a report last had a new position, or one that no sibling had passed. */
+    long progressNanos;
+
     final ArrayDeque<ReplicaReport.Hash> recentHashes = new ArrayDeque<>();
 
     /** The monitor's latest estimate. */
