@@ -24,7 +24,8 @@ need the archive, had five forms:
 | Probing the archive more often | It shortens the window, and does not close it. |
 
 **Cost.** Once a live replica has deleted history, or is still backfilling, every fresh unordered id of its ledger takes a round trip to one replica before it is
-sequenced, and past the filter two more reads there. We did not time it; [the same path during an outage](old-retries.md) took the gateways' threads from 26% to 42% busy.
+sequenced, and past the filter two more reads there. We did not time it against the old code. In one run on a busy machine, with one gateway, 384 MiB heaps and one principal, 20,000 random ids a second were all admitted; of
+200,000 a second, 5% were refused. A principal has about 6,000 lookups in flight on a gateway. [The same path during an outage](old-retries.md) took the gateways' threads from 26% to 42% busy.
 When the asked replica stops, such ids wait 100 ms for the next. Fresh ordered ids are outside the intervals, and cost what they did. A deletion can start 2 s later.
 `ID_INTERVALS` ends with a position, which earlier releases ignore.
 

@@ -21,4 +21,4 @@ pipeline tests passed without a fix, probably because the first probe waits 20 m
 `WAITS` has two more fields, which earlier builds ignore.
 
 **Tests.** In `LostLedgerBacklogTest`, `pipelineOfDependentTransfersFitsTheHeap` and `chainsThatStartBeforeTheStallIsDetectedFitTheHeap` failed before the fix.
-`burstOfDependentDebitsBeforeTheLossIsNoticedFitsTheHeap` now passes with seeds 1 to 30.
+`burstOfDependentDebitsBeforeTheLossIsNoticedFitsTheHeap` now passes with seeds 1 to 30. The four earlier process tests of a lost ledger still hold.

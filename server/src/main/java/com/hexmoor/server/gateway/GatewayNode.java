@@ -75,7 +75,7 @@ public final class GatewayNode implements Node {
         slowness = new SlownessDetector(sequencer, runtime.getNanoTime());
         positions = new ReadPositions(sequencer, relayViews, tracker, tokenLease);
         balanceReads = new BalanceReads(runtime, settings, relayViews, timers, ticks);
-        queryService = new QueryService(runtime, relayViews::getMergedHealth);
+        queryService = new QueryService(runtime, relayViews::getMergedHealth, peerLinks);
         var queries = new ScopedQueries(runtime, queryService, sequencer, positions, timers);
         var tokens = new TokenAdministration(runtime, sequencer, positions);
         requests = new RequestHandler(

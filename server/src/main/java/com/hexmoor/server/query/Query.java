@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
 import com.hexmoor.protocol.frame.ScopeRange;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -46,7 +47,11 @@ sealed interface Query {
                         in.readVarintAsInt(),
                         in.hasRemaining() && in.readBoolean());
             case Totals.KIND -> new Totals(position, in.hasRemaining() && in.readBoolean());
-            case PositionAt.KIND -> new PositionAt(position, in.readSignedVarint());
+            case PositionAt.KIND ->
+                new PositionAt(position, in.readSignedVarint(), in.hasRemaining() ? in.readVarint() : 0);
+            case LogPositionAt.KIND ->
+                new LogPositionAt(
+                        position, in.readSignedVarint(), in.readVarint(), BitSet.valueOf(in.readSizedBytes()));
             case Log.KIND ->
                 new Log(position, in.readVarint(), in.hasRemaining() ? in.readVarintAsInt() : Log.MAX_PART_BYTES);
             default -> throw new MalformedDataException("unknown query kind=" + kind);
@@ -100,13 +105,36 @@ sealed interface Query {
         }
     }
 
-    /** The ledger's last position, at most position, whose time is at most timeMillis. */
-    record PositionAt(long position, long timeMillis) implements Query {
+    /**
+     * The ledger's last position, at most position, whose time is at most timeMillis. If the ledger has an operation at
+     * probedPosition, the answer is that instead; 0 means none. Earlier releases omit and ignore that field.
+     */
+    record PositionAt(long position, long timeMillis, long probedPosition) implements Query {
         private static final int KIND = 6;
 
         @Override
         public void encode(ByteWriter out) {
+            out.writeByte(KIND)
+                    .writeVarint(position)
+                    .writeSignedVarint(timeMillis)
+                    .writeVarint(probedPosition);
+        }
+    }
+
+    /**
+     * For a sequencer: the log's last position, at most position, whose time is at most timeMillis. minPosition is the last such
+     * position outside lostLedgers.
+     */
+    record LogPositionAt(long position, long timeMillis, long minPosition, BitSet lostLedgers) implements Query {
+        /** The first version of the link protocol in which sequencers take queries. */
+        static final int PROTOCOL_VERSION = 4;
+
+        private static final int KIND = 7;
+
+        @Override
+        public void encode(ByteWriter out) {
             out.writeByte(KIND).writeVarint(position).writeSignedVarint(timeMillis);
+            out.writeVarint(minPosition).writeSizedBytes(lostLedgers.toByteArray());
         }
     }
 

@@ -63,6 +63,9 @@ final class QueryRouter {
     private final Supplier<@Nullable ClusterHealth> health;
     private final PeerLinks links;
 
+    /** Has the links to the sequencers, whose protocol versions are already known. */
+    private final PeerLinks sharedLinks;
+
     /** By ledger, the node that answered last: it is responsive and holds the cached snapshot. */
     private final Int2IntHashMap preferredNodes = new Int2IntHashMap(-1);
 
@@ -71,7 +74,8 @@ final class QueryRouter {
     private long lastRequestId;
     private long nextCheckNanos;
 
-    QueryRouter(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
+    QueryRouter(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health, PeerLinks sharedLinks) {
+        this.sharedLinks = sharedLinks;
         this.runtime = runtime;
         this.health = health;
         links = new PeerLinks(runtime);
@@ -87,8 +91,17 @@ final class QueryRouter {
                     ErrorCode.INVALID_REQUEST, "node=" + nodeId + " hosts no replica of ledger=" + getCode(ledger)));
             return;
         }
-        var call = new Call(ledger, query, caller, onReply, nodes);
-        long timeoutNanos = caller.deadlineNanos() - runtime.getNanoTime();
+        startCall(new Call(ledger, query, caller, onReply, nodes));
+    }
+
+    /** Like {@link #send}, with the sequencers in place of replicas. */
+    void sendToSequencer(Query.LogPositionAt query, QueryCaller caller, Consumer<Reply> onReply) {
+        List<NodeConfig> nodes = runtime.getCluster().findNodes(Role.SEQUENCER);
+        startCall(new Call(query.lostLedgers().nextSetBit(0), query, caller, onReply, nodes));
+    }
+
+    private void startCall(Call call) {
+        long timeoutNanos = call.caller.deadlineNanos() - runtime.getNanoTime();
         call.progressDelayNanos = Math.clamp(timeoutNanos / 4, HEDGE_DELAY_NANOS, MAX_PROGRESS_DELAY_NANOS);
         calls.put(++lastRequestId, call);
         tryNextReplica(lastRequestId, call);
@@ -143,8 +156,12 @@ final class QueryRouter {
         // The delay quadruples with each replica that already has the query.
         call.maxHedgeNanos = nowNanos + (call.progressDelayNanos << (2 * call.pendingLinks.size()));
         while (!call.untriedNodes.isEmpty()) {
-            Link link = links.getLink(call.untriedNodes.remove().index());
-            if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+            NodeConfig node = call.untriedNodes.remove();
+            boolean isSequencer = node.role() == Role.SEQUENCER;
+            Link link = (isSequencer ? sharedLinks : links).getLink(node.index());
+            boolean takesQueries =
+                    !isSequencer || runtime.getProtocolVersion(link) >= Query.LogPositionAt.PROTOCOL_VERSION;
+            if (takesQueries && link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
                 message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger);
                 message.writeVarint(requestId)
                         .writeVarint(Math.max(0, call.caller.deadlineNanos() - nowNanos) / 1_000_000 + 1);

@@ -11,10 +11,10 @@ import com.hexmoor.server.config.LedgerPlacement;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,6 +35,7 @@ public final class QueryService {
     private static final int MAX_PENDING_CALLS = 16_384;
 
     private final NodeRuntime runtime;
+    private final Supplier<@Nullable ClusterHealth> health;
     private final QueryRouter router;
     private final BackgroundQueue mergeQueue;
     private final LogPartBudget logPartBudget;
@@ -42,10 +43,11 @@ public final class QueryService {
     private final PrincipalBudget logRecordBudget = new PrincipalBudget(MAX_PENDING_LOG_RECORDS);
     private final PrincipalBudget callBudget = new PrincipalBudget(MAX_PENDING_CALLS);
 
-    /** health supplies the gateway's current view, which only orders the replicas. */
-    public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health) {
+    /** health supplies the gateway's current view, which only selects and orders the nodes to ask. */
+    public QueryService(NodeRuntime runtime, Supplier<@Nullable ClusterHealth> health, PeerLinks sharedLinks) {
+        this.health = health;
         this.runtime = runtime;
-        router = new QueryRouter(runtime, health);
+        router = new QueryRouter(runtime, health, sharedLinks);
         logPartBudget = new LogPartBudget(runtime.getMemoryBytes());
         mergeQueue = runtime.createBackgroundQueue("query-merge");
     }
@@ -123,15 +125,14 @@ public final class QueryService {
     /** Answers with the last position through endPosition whose time is at most the request's. */
     public void findPosition(
             long endPosition, Request.FindPosition request, QueryCaller caller, Consumer<Reply> onReply) {
-        var query = new Query.PositionAt(endPosition, request.timeMillis());
-        sendToAll(
-                listLedgers(),
-                "",
-                query,
-                caller,
-                onReply,
-                replies -> onReply.accept(Collections.max(
-                        replies, Comparator.comparingLong(reply -> ((Reply.Position) reply).position()))));
+        new CutoffSearch(
+                        endPosition,
+                        request.timeMillis(),
+                        (ledgers, query, onFailure, onAnswers) ->
+                                sendToAll(ledgers, "", query, caller, onFailure, onAnswers),
+                        (query, onAnswer) -> router.sendToSequencer(query, caller, onAnswer),
+                        onReply)
+                .startSearch(listLedgers(), health.get());
     }
 
     /** Answers with a page of the published order, which is known to be committed through endPosition. */

@@ -152,6 +152,13 @@ public final class ReplicaQueries {
         return snapshotCache.doWork(nowNanos);
     }
 
+    private static long findPosition(HistoryScanner scanner, Query.PositionAt search) {
+        long probedPosition = search.probedPosition();
+        return probedPosition > 0 && scanner.seekPosition(probedPosition) && scanner.record.position == probedPosition
+                ? probedPosition
+                : Math.min(search.position(), scanner.findPositionAtTime(search.timeMillis()));
+    }
+
     private boolean isComputing(PendingQuery pending, long nowNanos) {
         boolean needsCapture = pending.query instanceof Query.Totals || pending.query instanceof Query.Accounts;
         return nowNanos - pending.receivedNanos >= PROGRESS_INTERVAL_NANOS
@@ -162,7 +169,7 @@ public final class ReplicaQueries {
         long decidedPosition = view.getDecidedPosition();
         long position = pending.query.position();
         boolean isReady = switch (pending.query) {
-            case Query.Lookup _ -> view.getExecutedPosition() >= position;
+            case Query.Lookup _, Query.PositionAt _ -> view.getExecutedPosition() >= position;
             case Query.Log log
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
             default -> decidedPosition >= position;
@@ -193,8 +200,9 @@ public final class ReplicaQueries {
                 answerInBackground(
                         pending,
                         queues.choosePageQueue(),
-                        scanner -> new Reply.Position(
-                                Math.min(position, scanner.findPositionAtTime(search.timeMillis()))));
+                        scanner -> new Reply.Position(findPosition(scanner, search)));
+            case Query.LogPositionAt _ ->
+                pending.fail(ErrorCode.INVALID_REQUEST, "only a sequencer answers query=" + pending.query);
             case Query.Accounts _, Query.Totals _ -> {
                 if (pastAccounts == null || !pending.readsArchive) {
                     snapshots.add(pending);
@@ -280,7 +288,7 @@ public final class ReplicaQueries {
         long localPosition = history.getLocalPosition();
         return pastAccounts != null
                 && switch (query) {
-                    case Query.Lookup _ -> false;
+                    case Query.Lookup _, Query.LogPositionAt _ -> false;
                     case Query.Log log -> log.fromPosition() <= localPosition;
                     case Query.PositionAt _ -> localPosition > 0;
                     case Query.Statement statement ->

@@ -9,6 +9,7 @@ import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.chunks.MessageAssembler;
 import com.hexmoor.server.config.FixedSettings;
 import com.hexmoor.server.config.Layout;
+import com.hexmoor.server.query.LogCutoffs;
 import com.hexmoor.server.raft.DiskSpace;
 import com.hexmoor.server.raft.LogEntry;
 import com.hexmoor.server.raft.Raft;
@@ -42,6 +43,7 @@ public final class SequencerNode implements Node {
     private final GatewayService gateways;
     private final BatchFeed batchFeed;
     private final SliceService slices;
+    private final LogCutoffs cutoffs;
     private final LogRetention retention;
     private final RoundTripMonitor roundTrips;
     private final RollbackCheck rollbackCheck;
@@ -72,6 +74,8 @@ public final class SequencerNode implements Node {
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
         gateways = new GatewayService(raft, committedState, chunkCache);
         batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
+        cutoffs = new LogCutoffs(
+                new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
@@ -108,6 +112,7 @@ public final class SequencerNode implements Node {
                             LogCursor.decode(message),
                             message.readVarintAsInt(),
                             HistoryTip.decode(message));
+                case MessageType.QUERY -> cutoffs.onQuery(link, message);
                 case MessageType.DURABLE_POSITIONS -> retention.onDurablePositions(link, message);
                 case MessageType.FETCH_LOG_END -> logEndRequests.put(link, message.readVarint());
                 case MessageType.LOG_END -> rollbackCheck.onLogEnd(message);

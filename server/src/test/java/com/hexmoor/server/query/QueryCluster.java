@@ -11,6 +11,7 @@ import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
@@ -55,7 +56,7 @@ final class QueryCluster {
         gateway = cluster.getMachine(
                 cluster.getConfig().findNodes(Role.GATEWAY).getFirst().index());
         gateway.start(runtime -> {
-            service = new QueryService(runtime, () -> null);
+            service = new QueryService(runtime, () -> null, new PeerLinks(runtime));
             return new ScriptedNode(
                     (link, message) -> {
                         message.readByte();

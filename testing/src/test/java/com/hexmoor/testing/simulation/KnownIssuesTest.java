@@ -113,7 +113,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("the position of a past time")
     void pastTimeIsResolvedWhileAnotherLedgerIsLost() {
         checkPastTime(3);
     }
