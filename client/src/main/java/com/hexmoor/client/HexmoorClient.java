@@ -313,7 +313,7 @@ public final class HexmoorClient implements AutoCloseable {
 
     /** The bulk API: reads the positions firstPosition to lastPosition, inclusive. Long.MAX_VALUE follows the log. */
     public LogReader openLogReader(long firstPosition, long lastPosition) {
-        return new LogReader(this, firstPosition, lastPosition);
+        return new LogReader(this, firstPosition, lastPosition, timeoutNanos);
     }
 
     /** Creates an unscoped token, which covers every account. Only this reply has the secret. */

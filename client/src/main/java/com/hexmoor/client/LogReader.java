@@ -1,7 +1,6 @@
 package com.hexmoor.client;
 
 import com.hexmoor.protocol.codec.Operation;
-import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * uses it, and never the client's I/O thread.
  */
 public final class LogReader {
-    private static final int MAX_PAGES_IN_FLIGHT = 6;
-
+    private final PageSizer sizer;
     private final HexmoorClient client;
     private final long lastPosition;
     private final Deque<PageRequest> pages = new ArrayDeque<>();
@@ -36,7 +34,8 @@ public final class LogReader {
 
     private record PageRequest(long firstPosition, int limit, CompletableFuture<Reply.Records> reply) {}
 
-    LogReader(HexmoorClient client, long firstPosition, long lastPosition) {
+    LogReader(HexmoorClient client, long firstPosition, long lastPosition, long timeoutNanos) {
+        sizer = new PageSizer(timeoutNanos);
         this.client = client;
         this.lastPosition = lastPosition;
         nextPagePosition = Math.max(1, firstPosition);
@@ -87,7 +86,7 @@ public final class LogReader {
             long endPosition = pages.isEmpty() ? lastPosition : pages.getFirst().firstPosition() - 1;
             pages.addFirst(requestPage(nextPagePosition, endPosition));
         }
-        while (pages.size() < MAX_PAGES_IN_FLIGHT) {
+        while (pages.size() < PageSizer.MAX_PAGES_IN_FLIGHT) {
             long firstPosition =
                     pages.getLast().firstPosition() + pages.getLast().limit();
             if (firstPosition > Math.min(lastPosition, knownEndPosition)) {
@@ -116,10 +115,15 @@ public final class LogReader {
     }
 
     private PageRequest requestPage(long firstPosition, long endPosition) {
-        int limit = (int) Math.min(FrameLimits.MAX_LOG_RECORDS, endPosition - firstPosition + 1);
+        int limit = (int) Math.min(sizer.getLimit(), endPosition - firstPosition + 1);
+        long startNanos = System.nanoTime();
         return new PageRequest(
                 firstPosition,
                 limit,
-                client.sendRequest(new Request.ReadLog(firstPosition, limit), Reply.Records.class));
+                client.sendRequest(new Request.ReadLog(firstPosition, limit), Reply.Records.class)
+                        .whenComplete((records, error) -> sizer.recordPage(
+                                limit,
+                                error == null ? records.page().getRecordCount() : 0,
+                                System.nanoTime() - startNanos)));
     }
 }

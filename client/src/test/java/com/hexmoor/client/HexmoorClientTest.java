@@ -292,6 +292,17 @@ class HexmoorClientTest {
                 .hasMessageContaining("closed");
     }
 
+    @Test
+    void logReaderStartsWithASmallPage() throws Exception {
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(client.openLogReader(1, Long.MAX_VALUE)::readNext).isInstanceOf(HexmoorException.class);
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertThat(executor.submit(() -> gateways.getLastLink().requests.get(0).request())
+                        .get())
+                .isEqualTo(new Request.ReadLog(1, 4000));
+    }
+
     private static Transfer createTransfer(long id, String ledger) {
         return Transfer.of(TransferId.of(id), ledger, 1, 2, 1);
     }

@@ -213,7 +213,7 @@ final class ApiHandlers {
         return request.respondWithPage(
                 limit,
                 () -> cutoff.thenCompose(
-                        position -> request.client().listAccounts(ledger, position, firstAccount, limit)),
+                        position -> request.getClientForNextCall().listAccounts(ledger, position, firstAccount, limit)),
                 (json, page) -> {
                     json.writeLongField("position", page.position());
                     json.writeArrayField("accounts", page.accounts(), JsonOutput::writeAccount);
@@ -223,8 +223,8 @@ final class ApiHandlers {
     }
 
     private static CompletableFuture<FullHttpResponse> listLedgers(ApiRequest request) {
-        var call =
-                resolveCutoff(request).thenCompose(position -> request.client().readTotals(position));
+        var call = resolveCutoff(request)
+                .thenCompose(position -> request.getClientForNextCall().readTotals(position));
         return respondWithFields(call, (json, ledgers) -> {
             json.writeLongField("position", ledgers.getFirst().position());
             json.writeArrayField("ledgers", ledgers, JsonOutput::writeLedgerTotals);
@@ -233,8 +233,8 @@ final class ApiHandlers {
 
     private static CompletableFuture<FullHttpResponse> readLedger(ApiRequest request) {
         String ledger = request.getLedger();
-        var call =
-                resolveCutoff(request).thenCompose(position -> request.client().readTotals(ledger, position));
+        var call = resolveCutoff(request)
+                .thenCompose(position -> request.getClientForNextCall().readTotals(ledger, position));
         return respondWithValue(call, JsonOutput::writeLedgerTotals);
     }
 

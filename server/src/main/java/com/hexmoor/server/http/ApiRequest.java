@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Texts;
 import com.hexmoor.protocol.model.TransferId;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path and query parameters by name
  */
-record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExchange exchange) {
+record ApiRequest(HexmoorClient client, Map<String, String> parameters, HttpExchange exchange, long deadlineNanos) {
     /** A smaller document takes less time on the I/O thread than its handoff to a worker would. */
     private static final int MAX_INLINE_BYTES = 2048;
 
     /** The typical size of a page's element in JSON. */
     private static final int ELEMENT_BYTES = 256;
+
+    /** Returns the client for a call that follows another, with only the rest of the request's timeout. */
+    HexmoorClient getClientForNextCall() {
+        return client.withTimeout(
+                Duration.ofMillis(Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()))));
+    }
 
     /** Reads the body and passes it to handler, on a worker if it is large. */
     CompletableFuture<FullHttpResponse> handleBody(Function<byte[], CompletableFuture<FullHttpResponse>> handler) {

@@ -1,5 +1,6 @@
 package com.hexmoor.server.http;
 
+import com.hexmoor.client.ClientOptions;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.model.HexmoorException;
@@ -62,7 +63,13 @@ public final class HttpApi implements HttpRoutes {
             Map<String, String> parameters = route.matchPath(path);
             if (parameters != null && route.method().equals(method)) {
                 addQueryParameters(route, query, parameters);
-                return route.handler().handle(new ApiRequest(applyTimeout(client, parameters), parameters, exchange));
+                Duration timeout = parseTimeout(parameters);
+                return route.handler()
+                        .handle(new ApiRequest(
+                                client.withTimeout(timeout),
+                                parameters,
+                                exchange,
+                                System.nanoTime() + timeout.toNanos()));
             } else if (parameters != null) {
                 allowedMethods.add(route.method().name());
             }
@@ -98,11 +105,10 @@ public final class HttpApi implements HttpRoutes {
         });
     }
 
-    private static HexmoorClient applyTimeout(HexmoorClient client, Map<String, String> parameters) {
+    private static Duration parseTimeout(Map<String, String> parameters) {
         String text = parameters.get(TIMEOUT_PARAMETER);
         return text == null
-                ? client
-                : client.withTimeout(Duration.ofMillis(
-                        ApiRequest.parseLong(TIMEOUT_PARAMETER, text, 1, FrameLimits.MAX_TIMEOUT_MILLIS)));
+                ? ClientOptions.DEFAULTS.timeout()
+                : Duration.ofMillis(ApiRequest.parseLong(TIMEOUT_PARAMETER, text, 1, FrameLimits.MAX_TIMEOUT_MILLIS));
     }
 }

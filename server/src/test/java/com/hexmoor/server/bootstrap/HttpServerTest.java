@@ -3,6 +3,12 @@ package com.hexmoor.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.frame.FrameType;
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.ReplyFrame;
+import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.server.bootstrap.TestNodes.RecordingNode;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.gateway.TokenSecrets;
@@ -162,6 +168,23 @@ class HttpServerTest {
     }
 
     @Test
+    void readAtATimeSharesItsTimeoutWithTheSearchForThePosition() throws Exception {
+        RecordingNode gateway = nodes.start(TestNodes.GATEWAY);
+        String head = formatHead(TestNodes.VALID_TOKEN, "Connection: close");
+        try (Socket _ = sendText(
+                TestNodes.GATEWAY,
+                head.replace("POST /v1/transfers", "GET /v1/ledgers?at=2020-01-01T00:00:00Z&timeout_ms=60000"))) {
+            TestNodes.Event search = takeRequest(gateway);
+            Thread.sleep(50);
+            var reply = new ByteWriter();
+            new ReplyFrame(decodeRequest(search).requestId(), new Reply.Position(1)).encode(reply);
+            gateway.process.getLoop().post(() -> search.link().send(reply));
+
+            assertThat(decodeRequest(takeRequest(gateway)).timeoutMillis()).isLessThan(59_955);
+        }
+    }
+
+    @Test
     void droppedRequestsDoNotResetTheConnection() throws Exception {
         nodes.start(TestNodes.GATEWAY);
         String nextHead = formatHead(TestNodes.VALID_TOKEN, "Content-Length: 4000000");
@@ -231,6 +254,15 @@ class HttpServerTest {
                         .startsWith("HTTP/1.1 200");
             }
         }
+    }
+
+    private static TestNodes.Event takeRequest(RecordingNode gateway) throws InterruptedException {
+        TestNodes.Event event = gateway.takeEvent();
+        return event.bytes()[0] == FrameType.REQUEST ? event : takeRequest(gateway);
+    }
+
+    private static RequestFrame decodeRequest(TestNodes.Event event) {
+        return RequestFrame.decode(new ByteReader().wrap(event.bytes(), 1, event.bytes().length - 1));
     }
 
     private static String formatHead(String token, String headers) {
