@@ -11,4 +11,6 @@ a read was rejected, because sorting and a slow archive also give long gaps.
 
 **Test.** `QueryFaultsTest.aReplicaWhoseTasksHangIsBypassedAndThenAvoided`.
 
-**Still open.** `status` does not report the hung disk. `KnownIssuesTest.statusReportsAHungDisk` is expected to fail.
+**`status` did not report the disk either,** because a hung call returns no error. Replicas and sequencers now report a write or fsync that has taken 20 s.
+A periodic probe was rejected, because the real writes show the same. A replica that has nothing to write therefore reports it at its next write.
+`KnownIssuesTest.statusReportsAHungDisk` and `HungLogDiskTest` test that.

@@ -101,7 +101,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("the problems and warnings of all nodes")
     void statusReportsAHungDisk() {
         checkFaultIsReported(machine -> machine.setTaskDelayNanos(100_000 * SECOND));
     }

@@ -6,7 +6,9 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.storage.ArchivedIdFiles;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The background jobs of one replica's history: scrub and repair, and with an archive, upload, deletion and backfill. */
@@ -94,10 +96,9 @@ public final class HistoryMaintenance {
 
     /** Adds the problems that do not keep the replica from serving. */
     public void addProblems(List<String> problems, long nowNanos) {
-        String copyProblem = copier == null ? null : copier.getProblem();
-        if (copyProblem != null) {
-            problems.add(ledgerCode + " " + copyProblem);
-        }
+        Stream.of(history.tail.syncTimer.getProblem(nowNanos), copier == null ? null : copier.getProblem())
+                .filter(Objects::nonNull)
+                .forEach(problem -> problems.add(ledgerCode + " " + problem));
     }
 
     /** Returns whether the replica lacks archived files that its siblings had on disk at its last snapshot. */
