@@ -231,17 +231,29 @@ public final class LedgerNode implements Node {
                 nowNanos);
     }
 
-    private void sendDurablePositions() {
-        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(hosts.size());
-        hosts.forEach(host -> message.writeVarint(host.ledger)
+    private ByteWriter encodeDurablePositions(List<ReplicaHost> reportedHosts) {
+        var message = new ByteWriter().writeByte(MessageType.DURABLE_POSITIONS).writeVarint(reportedHosts.size());
+        reportedHosts.forEach(host -> message.writeVarint(host.ledger)
                 .writeVarint(host.findReplica().map(Replica::getDurablePosition).orElse(0L)));
         // The source of a move must not retire for any of these.
-        hosts.stream()
+        reportedHosts.stream()
                 .filter(host -> !host.isReady()
                         || freeDiskBytes < diskReserveBytes
                         || services.memory().getAccountRatio() > MAX_MOVE_ACCOUNT_RATIO)
                 .forEach(host -> message.writeVarint(host.ledger));
-        sendToSequencers(message);
+        return message;
+    }
+
+    private void sendDurablePositions() {
+        sendToSequencers(encodeDurablePositions(hosts));
+        // A new leader takes position 0 for a replica that is still loading, and waits for a report without one.
+        List<ReplicaHost> hostsWithData = hosts.stream()
+                .filter(host -> host.getExecutedPosition() > 0
+                        || host.findReplica().map(Replica::isRecovering).orElse(true))
+                .toList();
+        if (!hostsWithData.isEmpty() && hostsWithData.size() < hosts.size()) {
+            sendToSequencers(encodeDurablePositions(hostsWithData));
+        }
         boolean needsLogId = services.archive() != null && !services.archive().hasLogId();
         if (needsLogId || !isLayoutConfirmed() || !hosts.stream().allMatch(ReplicaHost::isDurable)) {
             sendToSequencers(
