@@ -17,6 +17,9 @@ copied the wrong state. `status` printed "no problems". Models' reviews of the f
 That turns the altered record into a tie, and the log has dropped the record by then. So each relay keeps checksums of the input that it has sliced, and the replicas compare their histories with those
 during a tie. This also ends a tie between the only two running copies.
 
+At first a replica took any relay's checksums. Running the tests with the comparison always on showed a false mismatch after the sequencers had lost their disks: during a tie, every replica would have
+replaced its history by the new log's. It now takes them only while a live relay feeds it.
+
 **Options.**
 
 | Option | Result |
@@ -32,6 +35,7 @@ version 4; a sibling of an earlier version counts as confirmed. A correct snapsh
 can now last until an operator ends it. A ledger with one confirmed replica and only snapshots of it archives no common checkpoints.
 
 **Measured.** After the first fix, with the tester's script and the checkpoint's chain checksum recomputed: the diverged replica and the target each rebuilt once, the others never, and `verify` passed on all four.
+After the second, on real processes with an opening altered in one journal and fetched by a sibling: those two each rebuilt once, the third never, and `verify` passed.
 
 **Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `copyOfADivergedReplicaConfirmsNoCommonCheckpoint`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`
 and `confirmedCopyOutvotesItsSourceAfterALaterDivergence`; `ClusterStatusTest`.

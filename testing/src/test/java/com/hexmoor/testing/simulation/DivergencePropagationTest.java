@@ -101,6 +101,17 @@ class DivergencePropagationTest {
     }
 
     @Test
+    void checksumsOfAnotherLogMakeNoReplicaRebuild() {
+        DamageCluster cluster = startWithAlteredRecord();
+        cluster.context.findMachines(node -> !node.ledgers().contains(0)).forEach(cluster::restartWithEmptyDisk);
+        cluster.runFor(5);
+        cluster.submitTransfers("EUR", 1);
+        cluster.runFor(60);
+        assertThat(findRelays(cluster)).allMatch(relay -> relay.getStatus().position() > 0);
+        cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
+    }
+
+    @Test
     void relayThatAltersARecordMakesNoCorrectReplicaRebuild() {
         var cluster = new DamageCluster(Map.of());
         cluster.replicas.getLast().crash();
