@@ -178,7 +178,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private static Archive openTarget(ClusterConfig cluster, ClusterFiles files) {
-        Archive target = Archives.openOwnObjects(cluster, files.directory());
+        Archive target = Archives.openAsOperator(cluster, files.directory());
         if (target == null) {
             throw new IllegalArgumentException("a restored cluster needs an archive_url");
         }

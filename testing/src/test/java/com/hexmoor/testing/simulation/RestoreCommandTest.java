@@ -10,13 +10,16 @@ import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.storage.archive.RestoreSource;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,6 +213,7 @@ class RestoreCommandTest {
     @ParameterizedTest
     @CsvSource({"1, 40", "2, 40", "1, -1", "2, -1"})
     void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset) throws IOException {
+        removeTailOverlap();
         String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
         byte[] content = Files.readAllBytes(getOldPath(key));
         content[Math.floorMod(byteOffset, content.length)] ^= 1;
@@ -242,6 +247,7 @@ class RestoreCommandTest {
     @ParameterizedTest
     @ValueSource(ints = {0, -2})
     void segmentThatContradictsItsReceiptIsRefused(int index) throws IOException {
+        removeTailOverlap();
         List<String> keys = listSegmentKeys();
         String key = keys.get(Math.floorMod(index, keys.size()));
         for (String suffix : List.of(".receipt", ".confirmation")) {
@@ -260,6 +266,43 @@ class RestoreCommandTest {
                 StandardCopyOption.REPLACE_EXISTING);
 
         assertThat(runRestore(1, "old", "first")).contains(key, "--accept-data-loss");
+    }
+
+    @Test
+    void restoredObjectsGetTheStoresPermissions() throws IOException {
+        Files.setPosixFilePermissions(
+                Files.createDirectory(directory.resolve("first")), PosixFilePermissions.fromString("rwxrwx---"));
+
+        runRestore(0, "old", "first");
+
+        try (Stream<Path> entries = Files.walk(directory.resolve("first"))) {
+            assertThat(entries)
+                    .hasSizeGreaterThan(20)
+                    .allSatisfy(entry -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
+                            .isEqualTo(Files.isDirectory(entry) ? "rwxrwx---" : "rw-r-----"));
+        }
+    }
+
+    /** Renames or deletes USD's tails, so that none can replace a segment. */
+    private void removeTailOverlap() throws IOException {
+        long segmentsEnd = new ArchivedHistory(
+                        Archives.openRoot(getOldPath("").toUri().toString()), "USD")
+                .listSegmentEnds(0, Long.MAX_VALUE)
+                .getLast();
+        for (String key : listKeys("ledgers/USD/tails/.*")) {
+            long[] positions = Stream.of(key.substring(key.lastIndexOf('/') + 1).split("-", 2))
+                    .mapToLong(HexFormat::fromHexDigitsToLong)
+                    .toArray();
+            Path file = getOldPath(key);
+            if (positions[1] <= segmentsEnd) {
+                Files.delete(file);
+            } else if (positions[0] < segmentsEnd) {
+                Files.move(
+                        file,
+                        file.resolveSibling("%016x-%016x".formatted(segmentsEnd, positions[1])),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
     }
 
     private static List<String> listSegmentKeys() {

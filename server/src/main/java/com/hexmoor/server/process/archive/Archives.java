@@ -31,6 +31,12 @@ public final class Archives {
         return url.isEmpty() ? null : openStore(url, cluster.clusterId(), clusterDirectory);
     }
 
+    /** Like {@link #openOwnObjects}, for a command that writes objects and may run as another user than the nodes. */
+    public static @Nullable Archive openAsOperator(ClusterConfig cluster, Path clusterDirectory) {
+        Archive archive = openOwnObjects(cluster, clusterDirectory);
+        return archive instanceof DirectoryArchive directory ? directory.withRootAccess() : archive;
+    }
+
     /**
      * Creates the directory of a cluster whose id or store is new, which is its nodes' proof that the store holds no earlier log.
      * Returns that directory if it could not be created from this machine, and otherwise null. Throws

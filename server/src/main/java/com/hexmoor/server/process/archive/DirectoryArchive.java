@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,6 +35,8 @@ final class DirectoryArchive implements Archive {
     /** Marks a provisional root in addition to the marker file, which a recursive deletion may remove first. */
     private static final int STICKY_BIT = 01000;
 
+    private static final int FILE_MODE_MASK = 0644;
+
     private interface FileAction<T> {
         T run() throws IOException;
     }
@@ -41,9 +44,21 @@ final class DirectoryArchive implements Archive {
     private final Path base;
     private final Path root;
 
+    /** Whether new entries get the root's owner, group and mode, because this process may not run as the nodes' user. */
+    private final boolean copiesRootAccess;
+
     DirectoryArchive(Path base, String subdirectory) {
+        this(base, base.resolve(subdirectory), false);
+    }
+
+    private DirectoryArchive(Path base, Path root, boolean copiesRootAccess) {
         this.base = base;
-        root = base.resolve(subdirectory);
+        this.root = root;
+        this.copiesRootAccess = copiesRootAccess;
+    }
+
+    DirectoryArchive withRootAccess() {
+        return new DirectoryArchive(base, root, true);
     }
 
     @Override
@@ -143,15 +158,20 @@ final class DirectoryArchive implements Archive {
         if (!Files.isDirectory(root) && (createsBase || Files.isDirectory(base))) {
             syncDirectories(Files.createDirectories(root));
             // The operator need not be the nodes' user, which can write to the base directory.
-            for (String attribute : List.of("unix:gid", "unix:mode", "unix:uid")) {
-                try {
-                    Object value = attribute.equals("unix:mode")
-                            ? readMode(base) & ~STICKY_BIT
-                            : Files.getAttribute(base, attribute);
-                    Files.setAttribute(root, attribute, value);
-                } catch (FileSystemException _) {
-                    // Only a privileged user can change the owner.
-                }
+            copyAccess(base, root);
+        }
+    }
+
+    /** Gives entry the group, mode and owner of directory. A file is only ever replaced, so only its owner may write it. */
+    private static void copyAccess(Path directory, Path entry) throws IOException {
+        for (String attribute : List.of("unix:gid", "unix:mode", "unix:uid")) {
+            try {
+                Object value = attribute.equals("unix:mode")
+                        ? readMode(directory) & (Files.isDirectory(entry) ? ~STICKY_BIT : FILE_MODE_MASK)
+                        : Files.getAttribute(directory, attribute);
+                Files.setAttribute(entry, attribute, value, LinkOption.NOFOLLOW_LINKS);
+            } catch (FileSystemException _) {
+                // Only a privileged user can change the owner.
             }
         }
     }
@@ -173,6 +193,9 @@ final class DirectoryArchive implements Archive {
         try (FileChannel channel = FileChannel.open(upload, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
                 InputStream source = content.streams().get()) {
             source.transferTo(Channels.newOutputStream(channel));
+            if (copiesRootAccess) {
+                copyAccess(root, upload);
+            }
             channel.force(true);
             if (replaces) {
                 Files.move(upload, file, StandardCopyOption.ATOMIC_MOVE);
@@ -190,11 +213,14 @@ final class DirectoryArchive implements Archive {
     }
 
     /** Creates directory and its parents, but fails instead of creating ancestor, whose volume may just have been unmounted. */
-    private static Path createBelow(Path ancestor, Path directory) throws IOException {
+    private Path createBelow(Path ancestor, Path directory) throws IOException {
         if (!directory.equals(ancestor) && !Files.isDirectory(directory)) {
             createBelow(ancestor, Objects.requireNonNull(directory.getParent()));
             try {
                 Files.createDirectory(directory);
+                if (copiesRootAccess) {
+                    copyAccess(ancestor, directory);
+                }
             } catch (FileAlreadyExistsException _) {
                 // Another writer has created it.
             }
