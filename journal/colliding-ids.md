@@ -37,6 +37,6 @@ The index of one key's records took 16 to 32 bytes an id outside the heap budget
 Searches and filter rebuilds process a key's entries page by page. The file is replaced when the names of its sets fill their budget, and unfinished checks then search again.
 Packing the index in the heap was rejected, because it would still grow with the number of ids.
 
-**Cost.** A check of such an id takes a few more small reads. The merges of the old runs, at the upgrade and at their eviction, still hold the entries of one key range in memory while they sort it.
+**Cost.** A check of such an id takes a few more small reads. Old runs are merged by comparing their heads, since sorting a key range would hold a whole cluster.
 
-**Tests.** `manyCollidingIdsStayWithinTheMemoryBudget` and `findsEveryIdOfManySetsOfCollidingIds`.
+**Tests.** `manyCollidingIdsStayWithinTheMemoryBudget`, `mergeOfCollidingIdsHoldsFewEntries` and `findsEveryIdOfManySetsOfCollidingIds`.

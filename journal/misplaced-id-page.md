@@ -26,6 +26,12 @@ ledger's sealed partition.
 and every page of the same ledger.
 
 **Cost.** The upgrade reads the records of all unordered ids and open partitions once, also from the archive, and rewrites their runs. A run without the disk space for that is verified
-at each start, and a page that is misplaced while that replica runs is not detected until then. The first miss in a partition reads all of it, and so does one after the cache, of up to 8 MiB, has dropped it.
+at each start. The first miss in a partition reads all of it, and so does one after the cache, of up to 8 MiB, has dropped it.
 
 **Tests.** In `Version2IdsTest`, `aPageOfAnEquallyLargeRunHidesNoId`, `verifiedRunIsRewrittenAndNotVerifiedAgain` and the three whose names end in `MakesNoRepeatFresh`.
+
+## Why it stays open
+
+A page can still be misplaced after a run's verification and before its rewrite, which waits for disk space. `pageMisplacedBetweenVerificationAndRewriteHidesNoId` is expected to fail.
+Nothing in such a page tells it from the right one, so detecting it takes a stored checksum for each page. In the heap those would grow with the ledger's age, and
+the disk has no space. A side file of checksums, at 0.4% of the run, would narrow the case further; it was not tried.

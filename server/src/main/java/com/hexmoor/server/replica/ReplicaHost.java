@@ -340,7 +340,10 @@ final class ReplicaHost {
 
     /** Returns whether a sibling's disk may now be replaced. */
     boolean isReady() {
-        return isServing() && !isBackfilling() && getReplica().maintenance.getDamagedSegmentCount() == 0;
+        return isServing()
+                && !isBackfilling()
+                && getReplica().maintenance.getDamagedSegmentCount() == 0
+                && !getReplica().idIndex.isVerifying();
     }
 
     private boolean isBackfilling() {
@@ -411,6 +414,9 @@ final class ReplicaHost {
             problems.add(code + " cannot catch up: " + catchUpProblem);
         } else if (durabilityTarget.getPosition() == DurabilityTarget.UNKNOWN) {
             problems.add(code + " waits for two sequencers to report the end of the log");
+        } else if (replica.idIndex.isVerifying()) {
+            problems.add(
+                    code + " is comparing its ids of format version 2 with its history, which may need the archive");
         } else if (!isServing()) {
             problems.add(code + " is catching up, at position " + getReplica().getExecutedPosition());
         } else if (isBackfilling()) {

@@ -118,13 +118,18 @@ final class IdLayout {
         return isKeyed || fileId != 0;
     }
 
-    IdEntries readFirstPage(IdFile file) {
-        var entries = new IdEntries();
-        byte[] bytes = entries.getPageBuffer(PAGE_BYTES + PADDING_BYTES);
-        file.read(0, bytes, PAGE_BYTES);
-        verifyPage(bytes, 0, file.name, 0, fingerprint);
-        decodePage(bytes, 0, getStartKey(1), 0, IdSource.KEY_LIMIT, entries);
-        return entries;
+    /** Replaces the entries of into with those of page. */
+    void readPage(IdFile file, long page, IdEntries into) {
+        byte[] bytes = into.getPageBuffer(PAGE_BYTES + PADDING_BYTES);
+        file.read(page * PAGE_BYTES, bytes, PAGE_BYTES);
+        verifyPage(bytes, 0, file.name, page, fingerprint);
+        into.count = 0;
+        decodePage(bytes, 0, getStartKey(page + 1), 0, IdSource.KEY_LIMIT, into);
+    }
+
+    /** Returns an upper bound of a page's entry count. */
+    int getMaxPageEntryCount() {
+        return PAGE_ENTRY_BITS / (1 + valueBits);
     }
 
     static int readFingerprint(IdFile file) {

@@ -3,10 +3,12 @@ package com.hexmoor.server.storage.ids;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the union of some sources as a run, in short steps on the background thread. Keys are uniform, so it sorts one
- * cache-sized key range at a time instead of comparing the sources' heads.
+ * cache-sized key range at a time instead of comparing the sources' heads. Keys of format version 2 may cluster, and
+ * are merged by an {@link IdRunMerger}.
  */
 final class IdRunBuilder {
     private static final int STEP_PAGE_COUNT = 1024;
@@ -21,12 +23,16 @@ final class IdRunBuilder {
     private final IdLayout layout;
     private final List<? extends IdSource> sources;
     private final IdEntries overflow = new IdEntries();
+    private final @Nullable IdRunMerger merger;
     private long writtenCount;
 
     /** layout must be new, and count exactly the entries of sources. */
     IdRunBuilder(IdLayout layout, List<? extends IdSource> sources) {
         this.layout = layout;
         this.sources = sources;
+        merger = !layout.isKeyed && sources.stream().allMatch(IdRun.class::isInstance)
+                ? new IdRunMerger(sources.stream().map(IdRun.class::cast).toList())
+                : null;
     }
 
     boolean isComplete() {
@@ -38,13 +44,28 @@ final class IdRunBuilder {
         while (layout.pageCount < endPage && !isComplete()) {
             long fileOffset = layout.getByteCount();
             ByteWriter output = scratch.output.clear();
-            encodeRange(scratch.entries, scratch.rangePageCount, output);
+            if (merger == null) {
+                encodeRange(scratch.entries, scratch.rangePageCount, output);
+            } else {
+                encodeMerged(merger, scratch, output);
+            }
             file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
         }
         if (isComplete() && writtenCount != layout.entryCount) {
             // A source has a page of another file.
             throw new CorruptDataException(
                     "run %s has entryCount=%d, expected=%d".formatted(file.name, writtenCount, layout.entryCount));
+        }
+    }
+
+    private void encodeMerged(IdRunMerger source, Scratch scratch, ByteWriter output) {
+        for (int page = 0; page < scratch.rangePageCount && !isComplete(); page++) {
+            scratch.entries.copyFrom(overflow, 0);
+            // The additional entry gives the page's next key, and leaves an overflow until the runs end.
+            source.fillEntries(scratch.entries, layout.getMaxPageEntryCount() + 1);
+            int index = layout.encodeNextPage(scratch.entries, 0, output);
+            writtenCount += index;
+            overflow.copyFrom(scratch.entries, index);
         }
     }
 

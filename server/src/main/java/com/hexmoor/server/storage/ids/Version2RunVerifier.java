@@ -65,7 +65,8 @@ final class Version2RunVerifier {
 
     /** Compares the first entry of run with its record if that is local, which detects another ledger's whole file at once. */
     static void checkFirstEntry(IdRun run, IdRecords records, IdHasher hasher) {
-        IdEntries entries = run.layout().readFirstPage(run.file());
+        var entries = new IdEntries();
+        run.layout().readPage(run.file(), 0, entries);
         long position = entries.count == 0 ? 0 : entries.values[0] >>> IdSource.TAG_BITS;
         if (position > records.getLocalPosition()
                 && records.getMatcher().hashRecordKey(position, hasher) >>> IdSource.KEY_SHIFT != entries.keys[0]) {

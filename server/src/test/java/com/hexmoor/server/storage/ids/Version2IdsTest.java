@@ -2,9 +2,11 @@ package com.hexmoor.server.storage.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SipHash;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -219,6 +222,41 @@ class Version2IdsTest {
         fixture.restartAfterPowerLoss();
         assertThat(fixture.index.isVerifying()).isFalse();
         fixture.checkLookups(1);
+    }
+
+    @Test
+    void mergeOfCollidingIdsHoldsFewEntries() {
+        List<IdKey> keys = Stream.concat(
+                        Stream.generate(() -> createKeyWithHash(42)).limit(7000), createRandomKeys(1000).stream())
+                .toList();
+        IdIndexFixture fixture = openVersion2Index(keys, List.of());
+        fixture.harness.runFor(Scheduler.SECOND);
+        assertThat(fixture.index.getStatistics().writtenBytes()).isPositive();
+        IdRunJobs jobs = FieldSupport.extraction().fieldValue("jobs", IdRunJobs.class, fixture.index);
+        assertThat(jobs.scratch.entries().keys.length).isLessThan(1000);
+        fixture.checkLookups(1);
+    }
+
+    @Test
+    @ExpectedFailure("the position of a stored id")
+    void pageMisplacedBetweenVerificationAndRewriteHidesNoId() {
+        IdIndexFixture fixture = openVersion2Index(createRandomKeys(100), List.of());
+        IdIndexFixture other = openVersion2Index(createRandomKeys(100), List.of());
+        var disk = fixture.harness.getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes());
+        fixture.harness.runUntil(() -> !fixture.index.isVerifying());
+        String path = fixture.listFiles(".run").getFirst();
+        try (var file = disk.open(path)) {
+            file.write(0, other.harness.getDisk().readFile(path), 0, disk.getSize(path));
+        }
+
+        var position = new AtomicLong();
+        Throwable failure = catchThrowable(() -> position.set(fixture.lookUp(fixture.log.getFirst())));
+        if (failure == null) {
+            assertThat(position.get()).as("the position of a stored id").isOne();
+        } else {
+            assertThat(failure).hasStackTraceContaining(CorruptDataException.class.getName());
+        }
     }
 
     /** With a heap of 4 MiB, the file of the collisions is replaced after 256 sets. */
