@@ -3,6 +3,7 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -64,6 +65,21 @@ public final class ArchiveHead {
 
     long getPosition() {
         return Math.max(versions.isEmpty() ? 0 : versions.getLast().position(), getLeaderPosition());
+    }
+
+    /** Returns the position that archive has reached. A name has no checksum, so its object must exist. */
+    long verifyPosition(Archive archive) {
+        if (listOwners().isEmpty()) {
+            return ArchivedHistory.findLastTailPosition(archive);
+        }
+        if (getPosition() > getLeaderPosition()
+                && archive.getSize(versions.getLast().getKey()) == Archive.ABSENT) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    versions.getLast().getKey(),
+                    new CorruptDataException("the key is listed, but has no object"));
+        }
+        return getPosition();
     }
 
     long getLeaderPosition() {

@@ -7,9 +7,10 @@ import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.SegmentLog;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Archive.StoreState;
+import com.hexmoor.server.runtime.ArchiveException;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.wire.MessageType;
 import java.util.List;
 import java.util.Map;
@@ -190,7 +191,16 @@ final class RollbackCheck {
             isStoreMissingOnPeer = false;
         }
         ArchiveHead head = reader.apply(store);
-        long position = head.listOwners().isEmpty() ? ArchivedHistory.findLastTailPosition(store) : head.getPosition();
+        long position = head.verifyPosition(store);
+        // A damaged listing could also hide a rollback, or invent the position of a tail.
+        boolean needsConfirmation =
+                answeredRestartTerm != readRestartTerm || head.listOwners().isEmpty();
+        if (needsConfirmation && reader.apply(store).verifyPosition(store) != position) {
+            throw new ArchiveException(
+                    ArchiveException.Kind.UNAVAILABLE,
+                    ArchivedState.KEY,
+                    new CorruptDataException("a second listing does not confirm position=" + position));
+        }
         archivedPosition = Math.max(archivedPosition, position);
         archivedLeaderPosition = Math.max(archivedLeaderPosition, head.getLeaderPosition());
         List<ArchivedState> states = answeredRestartTerm == readRestartTerm

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** A cluster's archive in memory, which can be down, slow, full or damaged. */
@@ -28,6 +29,8 @@ public final class SimulatedArchive implements Archive {
     private long callNanos;
     private long totalCallNanos;
     private long callCount;
+
+    private UnaryOperator<String> listingDamage = UnaryOperator.identity();
 
     public SimulatedArchive(RandomGenerator random) {
         this.random = random;
@@ -55,6 +58,11 @@ public final class SimulatedArchive implements Archive {
     /** Flips a bit in each response for which hasDamagedResponse accepts the key. The objects stay intact. */
     public void setDamagedResponses(Predicate<String> hasDamagedResponse) {
         this.hasDamagedResponse = hasDamagedResponse;
+    }
+
+    /** Applies listingDamage to each name that a listing returns. */
+    public void setListingDamage(UnaryOperator<String> listingDamage) {
+        this.listingDamage = listingDamage;
     }
 
     /** Sets an action that receives the key of each object right before it is read. */
@@ -173,6 +181,7 @@ public final class SimulatedArchive implements Archive {
                 .distinct()
                 .filter(name -> name.compareTo(startAfter) > 0)
                 .limit(limit)
+                .map(listingDamage)
                 .toList();
     }
 

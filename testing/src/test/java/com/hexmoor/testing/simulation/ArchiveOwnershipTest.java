@@ -259,6 +259,20 @@ class ArchiveOwnershipTest {
     }
 
     @Test
+    void damagedListingsDoNotHaltTheLog() {
+        archive.setListingDamage(
+                name -> name.matches("0[0-9a-f]{15}(-[0-9a-f]{16}){2}") ? "1" + name.substring(1) : name);
+        runFor(5);
+        archive.setListingDamage(name -> name);
+
+        cluster.submitTransfers(5);
+
+        cluster.requireFinished(5 * SECOND);
+        runFor(5);
+        assertThat(new ClusterBackup(archive).getPosition()).isEqualTo(cluster.getDecidedPosition());
+    }
+
+    @Test
     void ownerReplacesItsDamagedStateAfterAStartOfAllNodes() {
         cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
         archive.getObjects().subMap("cluster/", "cluster0").replaceAll((_, _) -> new byte[3]);
