@@ -6,9 +6,9 @@ another ledger on the same nodes stopped for up to 30 s.
 **Cause.** Both placement hashes were public. At the directory's greatest depth one segment grew without limit, and its rebuilds were quadratic.
 
 **Fix.** The mixed hash of a clustered segment is SipHash with the cluster's secret. That alone would leave one huge segment, which a scan or rebuild
-handles in one step. So when a segment cannot be split any further, the whole table is rebuilt under the keyed hash. Running snapshots finish their scans first.
+handles in one step. So when a segment cannot be split any further, its accounts move under the keyed hash. The first version [rebuilt the whole table](account-table-rebuild-pause.md).
 A key drawn by each process would have made simulations irreproducible. Always using the keyed hash would lose the nearly collision-free placement of consecutive numbers.
 
-**Cost.** A lookup in a clustered segment costs one SipHash call. Chosen numbers can still cause one rebuild of the table after each start, and probes through one segment of about 8,500 slots.
+**Cost.** A lookup in a clustered segment costs one SipHash call. Chosen numbers can still cause probes through one segment of about 8,500 slots.
 
 **Test.** `AccountTableTest.numbersWithOneFibonacciPrefixAreSpreadOverSmallSegments`. The model test with overlapping snapshots covers the rebuild.

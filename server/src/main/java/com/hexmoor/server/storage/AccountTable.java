@@ -15,7 +15,9 @@ import com.hexmoor.server.runtime.Padded;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A ledger's accounts, for one thread at a time. It is an extendible hash table: a directory maps the leading bits of
@@ -32,7 +34,7 @@ public final class AccountTable extends Padded {
     private static final int STATE_MASK = (1 << (EPOCH_SHIFT - STATE_SHIFT)) - 1;
     static final int MAX_EPOCH = (1 << (AccountSegment.CHECKSUM_SHIFT - EPOCH_SHIFT)) - 1;
 
-    private static final int MAX_DEPTH = 18;
+    private static final int MAX_DEPTH = AccountPlacement.PREFIX_BITS;
     private static final int MIN_SLOT_COUNT = 8;
     private static final double MIN_LOAD = 0.66;
     private static final int SCAN_GROUP_LONGS = 8 * RECORD_LONGS;
@@ -50,7 +52,7 @@ public final class AccountTable extends Padded {
     private AccountSegment[] segments = new AccountSegment[1];
     private long[][] segmentRecords = new long[1][];
     private long[] segmentLayouts = new long[1];
-    private AccountPlacement placement;
+    private final AccountPlacement placement;
     private int directoryDepth;
 
     private int accountCount;
@@ -63,7 +65,7 @@ public final class AccountTable extends Padded {
 
     /** Creates a table whose segments split once they exceed maxSegmentAccounts. */
     AccountTable(SipHash hasher, int maxSegmentAccounts) {
-        placement = new AccountPlacement(hasher, false);
+        placement = new AccountPlacement(hasher);
         this.maxSegmentAccounts = maxSegmentAccounts;
         maxSegmentSlots = (int) (maxSegmentAccounts / MIN_LOAD) + MIN_SLOT_COUNT;
 
@@ -115,6 +117,7 @@ public final class AccountTable extends Padded {
         }
         long metadata = epoch << EPOCH_SHIFT | encodeState(state);
         long checksum = AccountSegment.computeChecksum(~number ^ balance ^ overdraftLimit ^ metadata);
+        rehashIfUnsplittable(placement.hashNumber(number));
         long slot = addRecord(number, balance, overdraftLimit, checksum | metadata);
         accountCount++;
         balanceSum += balance;
@@ -126,11 +129,7 @@ public final class AccountTable extends Padded {
         long hash = placement.hashNumber(number);
         AccountSegment segment = segments[getDirectoryIndex(hash)];
         // A split that separates few accounts leaves an oversized segment, which the next insertion splits again.
-        if (segment.isFull() || (segment.getSlotCount() > maxSegmentSlots && !placement.isKeyed())) {
-            if (segment.depth == MAX_DEPTH && segment.getAccountCount() > maxSegmentAccounts && !placement.isKeyed()) {
-                switchToKeyedHash();
-                return addRecord(number, balance, overdraftLimit, metadata);
-            }
+        if (segment.isFull() || (segment.getSlotCount() > maxSegmentSlots && segment.depth < MAX_DEPTH)) {
             growSegment(hash, segment);
         } else if (segment.isClustered()) {
             installSegment(hash, segment.copyAccounts(0, 0, segment.depth, true, segment.getSlotCount()));
@@ -140,24 +139,28 @@ public final class AccountTable extends Padded {
         return (long) index << 32 | offset;
     }
 
-    /** Rebuilds the table, once, because the Fibonacci hash cannot split a full segment any further. */
-    private void switchToKeyedHash() {
-        // A scan's progress is a prefix of the old hash.
-        activeSnapshots.forEach(snapshot -> snapshot.scanSegments(Long.MAX_VALUE));
-        ArrayDeque<long[]> unmoved = listSegmentRecords();
-        placement = new AccountPlacement(placement.hasher(), true);
-        allocateDirectory(0);
-        installSegment(0, new AccountSegment(placement, 0, false, MIN_SLOT_COUNT));
-        for (long[] records = unmoved.poll(); records != null; records = unmoved.poll()) {
-            for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
-                verifyRecord(records, offset);
-                if (records[offset + KEY] != 0) {
-                    addRecord(
-                            ~records[offset + KEY],
-                            records[offset + BALANCE],
-                            records[offset + LIMIT],
-                            records[offset + METADATA]);
+    /** If the segment of hash is too large and cannot split, spreads its accounts over the table with the keyed hash. */
+    private void rehashIfUnsplittable(long hash) {
+        AccountSegment segment = segments[getDirectoryIndex(hash)];
+        if (segment.depth < MAX_DEPTH
+                || segment.getAccountCount() <= maxSegmentAccounts
+                || placement.hasKeyedPrefix(hash)) {
+            return;
+        }
+        long[] records = segment.records;
+        placement.addKeyedPrefix(hash);
+        installSegment(hash, new AccountSegment(placement, MAX_DEPTH, false, MIN_SLOT_COUNT));
+        for (int offset = 0; offset < records.length; offset += RECORD_LONGS) {
+            verifyRecord(records, offset);
+            if (records[offset + KEY] != 0) {
+                for (Snapshot snapshot : activeSnapshots) {
+                    snapshot.onRecordMoved(records, offset, AccountPlacement.getPrefix(hash));
                 }
+                addRecord(
+                        ~records[offset + KEY],
+                        records[offset + BALANCE],
+                        records[offset + LIMIT],
+                        records[offset + METADATA]);
             }
         }
     }
@@ -381,6 +384,9 @@ public final class AccountTable extends Padded {
         private final long startEpoch;
         private final AccountVisitor visitor;
         private final long expectedHash = getHash();
+        /** The keys of the scanned records that have moved ahead of the scan. */
+        private final Set<Long> visitedKeys = new HashSet<>();
+
         private long recomputedHash;
         /** Accounts whose hash prefix of MAX_DEPTH bits is below this have been scanned. Splits keep it aligned. */
         private int nextPrefix;
@@ -439,11 +445,22 @@ public final class AccountTable extends Padded {
             }
         }
 
+        /** Keeps a record that moves across the scan's progress from being missed or visited twice. */
+        private void onRecordMoved(long[] records, int offset, int oldPrefix) {
+            boolean wasScanned = oldPrefix < nextPrefix;
+            boolean isScanned = AccountPlacement.getPrefix(placement.hashNumber(~records[offset + KEY])) < nextPrefix;
+            if (isScanned && !wasScanned) {
+                visitRecord(records, offset);
+            } else if (wasScanned && !isScanned) {
+                visitedKeys.add(records[offset + KEY]);
+            }
+        }
+
         private void visitRecord(long[] records, int offset) {
             verifyRecord(records, offset);
             long metadata = records[offset + METADATA];
             long writeEpoch = decodeEpoch(metadata);
-            if (writeEpoch < startEpoch) {
+            if (writeEpoch < startEpoch && (visitedKeys.isEmpty() || !visitedKeys.contains(records[offset + KEY]))) {
                 recomputedHash += hashRecord(records, offset);
                 if (writeEpoch >= firstVisitedEpoch) {
                     visitor.visitAccount(
@@ -492,7 +509,7 @@ public final class AccountTable extends Padded {
     }
 
     private void preserveRecord(long[] records, int offset) {
-        long prefix = placement.hashNumber(~records[offset + KEY]) >>> (64 - MAX_DEPTH);
+        int prefix = AccountPlacement.getPrefix(placement.hashNumber(~records[offset + KEY]));
         for (int index = 0; index < activeSnapshots.size(); index++) {
             Snapshot snapshot = activeSnapshots.get(index);
             if (prefix >= snapshot.nextPrefix) {

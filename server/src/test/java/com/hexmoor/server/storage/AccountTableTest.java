@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.server.runtime.CorruptDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,6 +111,31 @@ class AccountTableTest {
                         assertThat(table.getMaxSegmentSlotCount()).isLessThan(12_000);
                     }
                 });
+    }
+
+    /** The first numbers 0 and 200,005 have prefixes behind and ahead of the scan. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200_005})
+    void collidingNumbersMoveNoOtherAccountAndKeepAScanExact(long firstNumber) {
+        var table = new AccountTable(HASHER);
+        LongStream.rangeClosed(1, 200_000).forEach(number -> table.insert(number, 1, 0, 0));
+        long[] colliding = LongStream.iterate(firstNumber, number -> number + INVERSE_STRIDE)
+                .filter(number -> number >= 0)
+                .limit(12_000)
+                .toArray();
+        Arrays.stream(colliding, 0, 4000).forEach(number -> table.insert(number, 1, 0, 0));
+        var visited = new ArrayList<Long>();
+        AccountTable.Snapshot snapshot = table.startSnapshot(false, false, (number, _, _, _) -> visited.add(number));
+        assertThat(snapshot.advance(100_000)).isFalse();
+        int scannedCount = visited.size();
+
+        Arrays.stream(colliding, 4000, colliding.length).forEach(number -> table.insert(number, 1, 0, 0));
+
+        assertThat(visited.size() - scannedCount).isLessThan(4000);
+        assertThat(snapshot.advance(Integer.MAX_VALUE)).isTrue();
+        assertThat(visited.size()).isEqualTo(204_000);
+        assertThat(Arrays.stream(colliding).filter(number -> table.find(number) < 0))
+                .isEmpty();
     }
 
     @Test
