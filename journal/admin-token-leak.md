@@ -9,10 +9,18 @@
 **Fix.** The leader knows the hash, and marks each revocation of any other such token as evictable. The first token always stays. The table stores the mark as an unknown
 principal number, which the previous release already treats as evictable, so its format is unchanged.
 
+A new leader marks the admin tokens that an earlier release revoked, all in one entry. One entry for each was not built: each rebuilds the table, which has up to 23,000 tokens.
+
 Keeping only the first token was considered and not built: a changed `admin_token_hash` belongs to a later token, which would become valid again.
 
-**Cost.** One byte in a revocation's entry, which the previous release ignores. Admin tokens that an earlier release revoked stay. So do the names of principals, which the log refers to.
+**Cost.** One byte in a revocation's entry, which the previous release ignores.
 
 **Test.** `SequencerLimitsTest.rotationsOfAdminTokensKeepOnlyTheConfiguredOne`.
 
-`TokenTableTest.principalsWithoutTokensDoNotGrowTheTable` and `adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable` show what stays, and are expected to fail.
+`TokenTableTest.adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable` covers earlier releases.
+
+## Why it stays open
+
+The names of principals stay. Ids never expire and belong to a principal's number, so a name that returns must get its old number, or its retries would pay twice.
+That needs one entry for each name ever used. Moving the entries to the archive would make token creation and log reads depend on it, and it is optional.
+`TokenTableTest.principalsWithoutTokensDoNotGrowTheTable` is expected to fail.

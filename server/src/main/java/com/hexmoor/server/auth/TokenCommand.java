@@ -14,7 +14,10 @@ public sealed interface TokenCommand {
         boolean isCreation = in.readBoolean();
         return isCreation
                 ? new Create(in.readString(), in.readString(), TokenRole.decode(in), Scope.decode(in))
-                : new Revoke(in.readVarint(), in.hasRemaining() && in.readBoolean());
+                : new Revoke(
+                        in.readVarint(),
+                        in.hasRemaining() && in.readBoolean(),
+                        in.hasRemaining() ? in.readVarint() : 0);
     }
 
     record Create(String hash, String principal, TokenRole role, Scope scope) implements TokenCommand {
@@ -30,20 +33,27 @@ public sealed interface TokenCommand {
         }
     }
 
-    /** The leader sets isEvictable for an admin token other than that of admin_token_hash. Earlier releases omit it. */
-    record Revoke(long id, boolean isEvictable) implements TokenCommand {
+    /**
+     * The leader sets isEvictable for an admin token other than that of admin_token_hash. Earlier releases omit it, so a
+     * configuredId other than 0, the id of that hash's token, also marks the tokens that they revoked.
+     */
+    record Revoke(long id, boolean isEvictable, long configuredId) implements TokenCommand {
         public Revoke(long id) {
-            this(id, false);
+            this(id, false, 0);
         }
 
         @Override
         public TokenTable applyTo(TokenTable table) {
-            return table.revokeToken(id, isEvictable);
+            TokenTable revoked = table.revokeToken(id, isEvictable);
+            return configuredId == 0 ? revoked : revoked.markEvictable(configuredId);
         }
 
         @Override
         public void encode(ByteWriter out) {
             out.writeBoolean(false).writeVarint(id).writeBoolean(isEvictable);
+            if (configuredId != 0) {
+                out.writeVarint(configuredId);
+            }
         }
     }
 }

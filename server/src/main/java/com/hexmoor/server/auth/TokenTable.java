@@ -126,6 +126,31 @@ public final class TokenTable {
         return new TokenTable(tokens, principalNames, creationCount, revocationCount + 1);
     }
 
+    /** Returns the command with which a leader whose admin_token_hash is configuredHash starts its term, if it needs one. */
+    public @Nullable TokenCommand findInitialCommand(String configuredHash) {
+        Token configured = findByHash(configuredHash);
+        if (configured == null) {
+            return new TokenCommand.Create(configuredHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED);
+        }
+        return tokensById.values().stream()
+                .filter(token -> lacksEvictableMark(token, configured.id()))
+                .findFirst()
+                .map(token -> new TokenCommand.Revoke(token.id(), true, configured.id()))
+                .orElse(null);
+    }
+
+    /** Returns the table in which every revoked token is evictable, except the first and that of configuredId. */
+    TokenTable markEvictable(long configuredId) {
+        List<Token> tokens = tokensById.values().stream()
+                .map(token -> lacksEvictableMark(token, configuredId) ? createRevoked(token, UNKNOWN_PRINCIPAL) : token)
+                .toList();
+        return new TokenTable(tokens, principalNames, creationCount, revocationCount);
+    }
+
+    private static boolean lacksEvictableMark(Token token, long configuredId) {
+        return token.revoked() && !isEvictable(token) && token.id() != 1 && token.id() != configuredId;
+    }
+
     /** Returns the table without access to the ledger indexes from ledgerCount on. A token for only those is revoked. */
     public TokenTable retainLedgers(int ledgerCount) {
         var tokens = new ArrayList<Token>();

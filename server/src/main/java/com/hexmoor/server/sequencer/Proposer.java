@@ -6,8 +6,6 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
@@ -84,9 +82,10 @@ final class Proposer {
                 raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
                 state.getFixedSettings());
         String adminHash = runtime.getCluster().adminTokenHash();
-        if (state.getTokens().findByHash(adminHash) == null) {
+        TokenCommand initialCommand = state.getTokens().findInitialCommand(adminHash);
+        if (initialCommand != null) {
             ByteWriter buffer = LogEntry.createBuffer(256);
-            new TokenCommand.Create(adminHash, "admin", TokenRole.ADMIN, Scope.UNRESTRICTED).encode(buffer);
+            initialCommand.encode(buffer);
             appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
         }
         createMissingLedgers();
@@ -239,7 +238,7 @@ final class Proposer {
         boolean isConfigured =
                 token.id() == 1 || token.hash().equals(runtime.getCluster().adminTokenHash());
         var out = new ByteWriter();
-        new TokenCommand.Revoke(token.id(), !isConfigured).encode(out);
+        new TokenCommand.Revoke(token.id(), !isConfigured, 0).encode(out);
         return out.toByteArray();
     }
 

@@ -47,8 +47,7 @@ public final class RestoredState {
                 && Math.max(latest.position(), ArchivedHistory.findLastTailPosition(archive)) == initial.position()
                 && latest.tokens().getRevocationCount() == initial.tokens().getRevocationCount()
                 // The first leader adds the token of client.toml.
-                && latest.tokens().getTokens().size()
-                        <= initial.tokens().getTokens().size() + 1;
+                && latest.tokens().getVersion() <= initial.tokens().getVersion() + 1;
     }
 
     static SequencerState readState(Archive archive, long position, int ledgerCount) {

@@ -74,9 +74,13 @@ class TokenTableTest {
 
     /** Earlier releases mark no revocation as evictable. */
     @Test
-    @ExpectedFailure("the table's growth")
     void adminTokensRevokedByAnEarlierReleaseDoNotGrowTheTable() {
-        requireNoGrowth(_ -> "admin", false);
+        TokenTable table = requireNoGrowth(_ -> "admin", false);
+
+        assertThat(table.findByHash("hash0001").revoked()).isTrue();
+        assertThat(table.findByHash("hash0002").revoked()).isTrue();
+        assertThat(table.findByHash("hash0003")).isNull();
+        assertThat(table.findInitialCommand("hash0002")).isNull();
     }
 
     @Test
@@ -85,13 +89,16 @@ class TokenTableTest {
     }
 
     /** Compares the sizes after 1,200 and 1,500 rotations, when the retained revocations are at their limit. */
-    private static void requireNoGrowth(IntFunction<String> principalById, boolean isEvictable) {
+    private static TokenTable requireNoGrowth(IntFunction<String> principalById, boolean isEvictable) {
         TokenTable table = TokenTable.EMPTY;
         int expectedBytes = 0;
         for (int id = 1; id <= 1500; id++) {
             table = table.addToken(
                             "hash%04d".formatted(id), principalById.apply(id), TokenRole.ADMIN, Scope.UNRESTRICTED)
                     .revokeToken(id, isEvictable);
+            if (!isEvictable && (id == 1200 || id == 1500)) {
+                table = startTerm(table, "hash0002");
+            }
             if (id == 1200) {
                 expectedBytes = table.encode(new ByteWriter()).getLength();
             }
@@ -99,5 +106,12 @@ class TokenTableTest {
         assertThat(table.encode(new ByteWriter()).getLength() - expectedBytes)
                 .as("the table's growth")
                 .isZero();
+        return table;
+    }
+
+    private static TokenTable startTerm(TokenTable table, String configuredHash) {
+        var entry = new ByteWriter();
+        table.findInitialCommand(configuredHash).encode(entry);
+        return TokenCommand.decode(new ByteReader(entry.toByteArray())).applyTo(table);
     }
 }
