@@ -14,7 +14,8 @@ then brings each page to the budget, whatever the load. The default of 33% is un
 
 **Measured.** One run of `stalled-ledger --rate 20000 --accounts 1000000 --ledger-nodes 2 --set heap_mebibytes=1500`, for 600 s on a loaded machine, met every check.
 The filters stayed at 2,321 MiB. Resident memory grew 0.9%, or 105 MiB, and one zone's live heap 0.6%, or 9 MiB. The filters also enlarge the base of those percentages.
-The scenario's default size was not run.
+One run without the fix also met the limit at this size, with 1.6% and 0.8%, while its filters grew from 139 to 311 MiB. So these runs show only that
+the filters are now level. The size that had measured 7.2% was not run again.
 
 **Cost.** An idle ledger node holds about a quarter of its heap. A local cluster from an earlier release that lacks the setting does too, which the changelog says.
 
