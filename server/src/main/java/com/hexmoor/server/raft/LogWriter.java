@@ -2,7 +2,7 @@ package com.hexmoor.server.raft;
 
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.NodeRuntime;
-import com.hexmoor.server.storage.SyncTimer;
+import com.hexmoor.server.runtime.SyncTimer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -77,6 +77,11 @@ public interface Archive {
         return false;
     }
 
+    /** Returns whether other is a backup of the log that owns this archive, and throws unless that is the caller's log. */
+    default boolean hasSameOwner(Archive other) {
+        throw new UnsupportedOperationException("this archive does not know its owner");
+    }
+
     default StoreState getStoreState() {
         return StoreState.PERMANENT;
     }

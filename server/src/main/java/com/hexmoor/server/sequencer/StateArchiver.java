@@ -10,6 +10,7 @@ import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.runtime.StateLag;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -55,6 +55,12 @@ public final class FencedArchive implements Archive {
     }
 
     @Override
+    public boolean hasSameOwner(Archive other) {
+        checkWriteAccess(ArchivedState.KEY);
+        return ArchiveHead.read(other).listOwners().equals(List.of(logId));
+    }
+
+    @Override
     public StoreState getStoreState() {
         return archive.getStoreState();
     }

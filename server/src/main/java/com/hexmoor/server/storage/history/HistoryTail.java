@@ -6,7 +6,7 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.SettingConflictException;
-import com.hexmoor.server.storage.SyncTimer;
+import com.hexmoor.server.runtime.SyncTimer;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,6 @@ package com.hexmoor.server.storage.history;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.BackgroundQueue;
-import com.hexmoor.server.sequencer.ArchiveHead;
 import com.hexmoor.server.storage.ArchivedIdFiles;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchiveUrlRecord.PreviousStore;
@@ -96,10 +95,10 @@ final class PreviousStoreCopier {
         var damagedKeys = new ArrayList<String>();
         target.verifyPermanentCopy(() -> {
             Archive source = context.runtime.openArchive(store.url());
-            List<Long> owners;
+            boolean hasSameOwner;
             try {
                 source.verifyPermanentCopy(() -> true);
-                owners = ArchiveHead.read(source).listOwners();
+                hasSameOwner = target.hasSameOwner(source);
             } catch (ArchiveException unavailable) {
                 // The operator may have moved the store, or renamed its endpoint.
                 if (!selection.listMissingSegments(target, extent).isEmpty() || lacksIdFile(target, idRootNames)) {
@@ -107,11 +106,7 @@ final class PreviousStoreCopier {
                 }
                 return true;
             }
-            List<Long> targetOwners = ArchiveHead.read(target).listOwners();
-            if (targetOwners.isEmpty()) {
-                throw new HistoryUnavailableException("no sequencer has uploaded its state to archive_url=" + url);
-            }
-            if (owners.equals(targetOwners)) {
+            if (hasSameOwner) {
                 selection
                         .listMissingKeys(source, target)
                         .filter(key -> !RestoreSource.copyObject(key, source, target))

@@ -2,7 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.server.sequencer.StateLag;
+import com.hexmoor.server.runtime.StateLag;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

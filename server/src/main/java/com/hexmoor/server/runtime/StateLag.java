@@ -1,4 +1,4 @@
-package com.hexmoor.server.sequencer;
+package com.hexmoor.server.runtime;
 
 import java.util.ArrayDeque;
 

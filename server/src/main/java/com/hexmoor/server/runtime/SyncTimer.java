@@ -1,4 +1,4 @@
-package com.hexmoor.server.storage;
+package com.hexmoor.server.runtime;
 
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
