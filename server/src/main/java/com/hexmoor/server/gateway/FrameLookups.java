@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameLookups {
     final ByteReader unscannedItems;
     int scannedCount;
+    boolean hasMandatoryLookup;
 
     /** The items before this index are known to delay one that could be admitted. */
     int admissibleIndex = -1;

@@ -25,6 +25,9 @@ final class QueuedFrame {
     final int itemCount;
     int nextItemIndex;
 
+    /** The items that were dropped to free memory, and are refused in this frame's turn. */
+    final int discardedCount;
+
     /** The RESUME frames that followed this one. */
     int resumeCount;
 
@@ -38,6 +41,7 @@ final class QueuedFrame {
         this.arrivalNanos = arrivalNanos;
         this.arrivalServiceNanos = arrivalServiceNanos;
         items = frame;
+        discardedCount = 0;
         firstOperationNumber = frame.readVarint();
         timeoutMillis = frame.readVarintAsInt();
         if (firstOperationNumber < 0 || firstOperationNumber >= SubmitFrame.MAX_OPERATION_NUMBER) {
@@ -45,6 +49,17 @@ final class QueuedFrame {
         }
         itemCount = countItems(
                 new ByteReader(frame.getArray()).wrap(frame.getArray(), frame.getOffset(), frame.getRemaining()));
+    }
+
+    /** Creates a frame without items that keeps the turn of discarded, none of whose items has been handled. */
+    QueuedFrame(QueuedFrame discarded) {
+        arrivalNanos = discarded.arrivalNanos;
+        arrivalServiceNanos = discarded.arrivalServiceNanos;
+        items = new ByteReader(new byte[0]);
+        firstOperationNumber = discarded.firstOperationNumber;
+        timeoutMillis = discarded.timeoutMillis;
+        itemCount = 0;
+        discardedCount = discarded.itemCount;
     }
 
     int getMemoryBytes() {
@@ -63,6 +78,11 @@ final class QueuedFrame {
     boolean awaitsLookup() {
         RetryLookup lookup = lookups == null ? null : lookups.getLookup(nextItemIndex);
         return lookup != null && !lookup.isFinished();
+    }
+
+    /** Returns whether, in addition, some item cannot be admitted without its lookup. */
+    boolean awaitsMandatoryLookup() {
+        return lookups != null && lookups.hasMandatoryLookup && awaitsLookup();
     }
 
     int getRemainingCount() {

@@ -91,6 +91,10 @@ final class RetryFilter {
         return mayWait || mayStart ? Verdict.WAIT : skipLookup(connection, frame, operation);
     }
 
+    RefusalCause getBacklogCause() {
+        return backlogged;
+    }
+
     long doWork(long nowNanos) {
         if (!overtakenItems.isEmpty() && nowNanos >= nextSweepNanos) {
             nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
@@ -223,6 +227,7 @@ final class RetryFilter {
             FrameLookups scan = frame.getOrCreateLookups();
             while (scan.scannedCount < frame.itemCount && lookups.hasCapacity(usage.retries)) {
                 Operation operation = decoder.decodeItem(scan.unscannedItems.readSection(), token);
+                scan.hasMandatoryLookup |= operation != null && isLookupMandatory(connection, operation);
                 scan.addLookup(
                         operation != null && needsLookup(connection, frame, operation)
                                 ? lookups.startLookup(token.principalNumber(), operation, usage.retries)

@@ -171,6 +171,13 @@ final class SubmissionHandler {
         output.flushLargeResults(connection);
     }
 
+    void refuseDiscardedItems(ClientConnection connection, QueuedFrame frame) {
+        for (int index = 0; index < frame.discardedCount; index++) {
+            output.addRefusal(connection, frame.firstOperationNumber + index, retries.getBacklogCause());
+        }
+        output.flushLargeResults(connection);
+    }
+
     /** Returns the reason for which a queue overflowed in the last second, if one did. */
     List<String> describeProblems() {
         return overloadCause != null && runtime.getNanoTime() - overloadNanos < OVERLOAD_STATUS_NANOS

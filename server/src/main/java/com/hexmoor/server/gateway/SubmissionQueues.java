@@ -87,8 +87,28 @@ final class SubmissionQueues {
         while (principal.queuedBytes > settings.maxUnplacedBytes() - queuedBytes
                 && queuedBytes > frame.getMemoryBytes()
                 && !connection.queuedFrames.isEmpty()) {
+            if (tryDiscardFrame(connection, frame)) {
+                return;
+            }
             serveFrame(connection, false, nowNanos);
         }
+    }
+
+    /**
+     * Drops the newest frame if the oldest waits for a mandatory lookup. Refusing the oldest would fence the whole queue, and every
+     * resend in the same way. The frames that keep the turns take memory too, so this has a limit of its own.
+     */
+    private boolean tryDiscardFrame(ClientConnection connection, QueuedFrame newest) {
+        QueuedFrame oldest = connection.queuedFrames.getFirst();
+        if (oldest.equals(newest)
+                || !oldest.awaitsMandatoryLookup()
+                || queuedBytes - oldest.getMemoryBytes() - newest.getMemoryBytes() > settings.maxUnplacedBytes()) {
+            return false;
+        }
+        var placeholder = new QueuedFrame(connection.queuedFrames.removeLast());
+        connection.queuedFrames.add(placeholder);
+        changeQueueSize(connection, -newest.itemCount, placeholder.getMemoryBytes() - newest.getMemoryBytes());
+        return true;
     }
 
     /** Handles a RESUME frame once every earlier operation of connection is admitted or refused. */
@@ -148,6 +168,8 @@ final class SubmissionQueues {
         int firstIndex = frame.nextItemIndex;
         if (!connection.isOpen() || connection.isRevoked) {
             frame.nextItemIndex = frame.itemCount;
+        } else if (frame.discardedCount > 0) {
+            handler.refuseDiscardedItems(connection, frame);
         } else if (isQueueLong(connection) && getWaitNanos(frame) > 2 * settings.overloadGraceNanos()) {
             // Even refusing operations one by one does not keep up.
             handler.refuseItems(connection, frame, gatewayBacklogged);
@@ -164,7 +186,7 @@ final class SubmissionQueues {
         for (int count = 0; count < frame.resumeCount; count++) {
             resumeConnection(connection);
         }
-        return handledCount + 1;
+        return handledCount + frame.discardedCount + 1;
     }
 
     /** Returns whether the next operation of connection may wait for the window. */
