@@ -10,8 +10,10 @@ import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.HeapCredit;
 import com.hexmoor.server.wire.MessageType;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -63,8 +65,23 @@ final class WaitProbes {
         }
     }
 
-    /** The items of probe about which one ledger is asked. */
-    private record Request(Probe probe, BitSet items) {}
+    /** The items of probe about which ledger is asked. */
+    private static final class Request {
+        final Probe probe;
+        final int ledger;
+
+        /** Empty after the first answer. */
+        final BitSet items;
+
+        int pendingAnswerCount;
+
+        Request(Probe probe, int ledger, BitSet items, int pendingAnswerCount) {
+            this.probe = probe;
+            this.ledger = ledger;
+            this.items = items;
+            this.pendingAnswerCount = pendingAnswerCount;
+        }
+    }
 
     private record UnsentRequest(long id, BitSet items, ByteWriter message, List<Link> links) {}
 
@@ -74,6 +91,9 @@ final class WaitProbes {
     private final PeerLinks links;
     /** By id, oldest first. */
     private final LinkedHashMap<Long, Request> requests = new LinkedHashMap<>();
+
+    /** By ledger. The replica that answers first may have more heap than one that has asked for strict probes. */
+    private final Map<Integer, Long> strictEndNanos = new HashMap<>();
 
     private long lastRequestId;
 
@@ -119,18 +139,30 @@ final class WaitProbes {
 
     /** Handles a WAITS message after its type byte. */
     void onWaits(ByteReader message) {
-        Request request = requests.remove(message.readVarint());
-        if (request != null) {
+        long requestId = message.readVarint();
+        Request request = requests.get(requestId);
+        if (request == null) {
+            return;
+        }
+        if (--request.pendingAnswerCount == 0) {
+            requests.remove(requestId);
+        }
+        BitSet waitingItems = BitSet.valueOf(message.readSizedBytes());
+        // A replica of an earlier build omits the other fields.
+        BitSet uncertainItems = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
+        long nowNanos = runtime.getNanoTime();
+        if (message.hasRemaining() && message.readBoolean()) {
+            strictEndNanos.put(request.ledger, nowNanos + VALIDITY_NANOS);
+        }
+        if (!request.items.isEmpty()) {
             Probe probe = request.probe;
-            probe.waitingItems.or(BitSet.valueOf(message.readSizedBytes()));
-            // A replica of an earlier build omits these fields.
-            if (message.hasRemaining()) {
-                probe.uncertainItems.or(BitSet.valueOf(message.readSizedBytes()));
-                if (message.readBoolean()) {
-                    probe.strictItems.or(request.items);
-                }
+            probe.waitingItems.or(waitingItems);
+            probe.uncertainItems.or(uncertainItems);
+            if (nowNanos < strictEndNanos.getOrDefault(request.ledger, Long.MIN_VALUE)) {
+                probe.strictItems.or(request.items);
             }
             request.items.stream().forEach(itemIndex -> probe.pendingCounts[itemIndex]--);
+            request.items.clear();
         }
     }
 
@@ -159,10 +191,10 @@ final class WaitProbes {
         // A probe that is about to be repeated must not reserve its debits on any ledger.
         boolean isSent = requestsByLedger.values().stream().noneMatch(request -> request.links.isEmpty());
         if (isSent) {
-            for (UnsentRequest request : requestsByLedger.values()) {
-                requests.put(request.id, new Request(probe, request.items));
+            requestsByLedger.forEach((ledger, request) -> {
+                requests.put(request.id, new Request(probe, ledger, request.items, request.links.size()));
                 request.links.forEach(link -> MessageFragments.sendMessage(link, request.message));
-            }
+            });
         }
         probe.expiryNanos = nowNanos + (isSent ? VALIDITY_NANOS : UNSENT_RETRY_NANOS);
         return isSent;

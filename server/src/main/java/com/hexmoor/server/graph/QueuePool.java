@@ -18,8 +18,10 @@ public final class QueuePool extends Padded {
         void onEmpty(AccountQueue queue);
     }
 
-    public static final int QUEUE_BYTES = 448;
     public static final int ENTRY_BYTES = 168;
+
+    /** Includes an entry for each of four captures: a query, the account hash, a common checkpoint and its confirmation. */
+    public static final int QUEUE_BYTES = 448 + 4 * ENTRY_BYTES;
 
     /** The most that one waiting check or balance read adds to the heap. */
     public static final int WAITING_ENTRY_BYTES = QUEUE_BYTES + ENTRY_BYTES;
@@ -47,6 +49,7 @@ public final class QueuePool extends Padded {
     TermsStore terms;
 
     private final IdAllocator queueIds = new IdAllocator();
+    private int captureReadCount;
     private final IdAllocator entryIds = new IdAllocator();
     private final long[] prefetchAccounts = new long[PendingSums.PREFETCH_RUN];
     private AccountQueue[] queues = {};
@@ -61,9 +64,15 @@ public final class QueuePool extends Padded {
         terms = store;
     }
 
+    /** Counts the waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
+    public void changeCaptureReadCount(int change) {
+        captureReadCount += change;
+    }
+
     /** Returns the heap of the queues and entries in use, with the spare records that their arrays may hold. */
     long estimateBytes() {
-        return (long) QUEUE_BYTES * queueIds.getUsedCount() + (long) ENTRY_BYTES * entryIds.getUsedCount();
+        return (long) QUEUE_BYTES * queueIds.getUsedCount()
+                + (long) ENTRY_BYTES * (entryIds.getUsedCount() - captureReadCount);
     }
 
     void trimSpare(long maxSpareBytes) {

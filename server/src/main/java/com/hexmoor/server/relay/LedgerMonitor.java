@@ -145,18 +145,27 @@ final class LedgerMonitor {
             }
         }
         ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
+        ReplicaPeer creditSource = findCreditSource();
+        boolean isCreditSaturated =
+                creditSource != null && creditSource.report != null && creditSource.report.saturated();
         return new ClusterHealth.Ledger(
                 servingCount >= 2,
                 (int) Math.min(secondLagNanos / 1_000_000, Integer.MAX_VALUE),
-                saturatedCount >= 2 || (fastest != null && fastest.saturated()),
+                isCreditSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
                 describeLoad(),
-                live.stream()
-                        .filter(this::isVoter)
-                        .findFirst()
-                        .map(replica -> replica.credit)
-                        .orElse(HeapCredit.UNKNOWN));
+                creditSource == null ? HeapCredit.UNKNOWN : creditSource.credit);
+    }
+
+    /** Returns the live voter with the second largest credit, or the only one, so that waiting work fits on a majority. */
+    private @Nullable ReplicaPeer findCreditSource() {
+        return live.stream()
+                .filter(this::isVoter)
+                .sorted(Comparator.comparingLong(replica -> -replica.credit.byteCount()))
+                .limit(2)
+                .reduce((_, second) -> second)
+                .orElse(null);
     }
 
     private ClusterHealth.Load describeLoad() {

@@ -11,6 +11,7 @@ import com.hexmoor.server.engine.state.Accounts;
 import com.hexmoor.server.engine.state.OutcomeHash;
 import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.GraphCodec;
+import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.wire.LogCursor;
@@ -94,12 +95,33 @@ class WaitingMemoryTest {
     }
 
     @Test
+    void capturesOfAccountsWithWaitingChecksKeepTheSize() {
+        harness.executeSlice(LongStream.rangeClosed(1, 1000)
+                .mapToObj(payer -> createPayment(PAYEE_COUNT + payer, payer, 0))
+                .toList());
+        long admittedBytes = engine.estimateUndecidedBytes();
+
+        engine.captureAccounts((_, _, _, _) -> {}, _ -> {});
+        engine.captureAccountHash(_ -> {});
+
+        assertThat(engine.estimateUndecidedBytes()).isEqualTo(admittedBytes);
+        harness.executeSlice(
+                List.of(),
+                LongStream.rangeClosed(LAST_OPENING_POSITION + 1, LAST_OPENING_POSITION + PAYEE_COUNT)
+                        .toArray());
+        engine.doWork(0);
+        assertThat(engine.estimateUndecidedBytes()).isZero();
+    }
+
+    @Test
     void chainGivesEntriesOnlyToTheLegsOfItsAccount() {
         harness.executeSlice(List.of(createPayment(PAYEE_COUNT + 1, 1, 3)));
         engine.collectPublication(true);
 
         assertThat(engine.getPublishedEntryCount()).isEqualTo(2);
-        assertThat(engine.estimateUndecidedBytes() - waitingBytes).isLessThan(2000);
+        long captureReserveBytes = 4L * QueuePool.ENTRY_BYTES;
+        assertThat(engine.estimateUndecidedBytes() - waitingBytes - captureReserveBytes)
+                .isLessThan(2000);
     }
 
     private static Operation createPayment(long id, long payer, long payee) {

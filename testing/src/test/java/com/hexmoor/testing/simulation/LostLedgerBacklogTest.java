@@ -123,6 +123,31 @@ class LostLedgerBacklogTest {
     }
 
     @Test
+    void burstOfDependentDebitsFitsTheSmallerHeapsOfAMajority() {
+        SimulatedMachine largest = cluster.getMachine("ledger-usd-0");
+        largest.crash();
+        largest.setMemoryBytes(1 << 30);
+        largest.start(NodeFactory::createNode);
+        for (String nodeId : List.of("ledger-usd-1", "ledger-usd-2")) {
+            int address = cluster.getMachine(nodeId).getConfig().index();
+            cluster.context.getCluster().getNetwork().setExtraLatencyNanos(address, 2 * MILLISECOND);
+        }
+        scheduler.runFor(10 * SECOND);
+
+        openCustomers("USD", 130 * PAYEE_COUNT);
+        loseLedger();
+
+        submitOperations(130, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+        submitOperations(130 * PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+
+        for (int round = 0; round < 3; round++) {
+            scheduler.runFor(3 * SECOND);
+            requireIndependentWork();
+        }
+        requireRecovery();
+    }
+
+    @Test
     void chainsOfAccountsWithManyWaitingLegsFitTheHeap() {
         openCustomers("USD", PAYEE_COUNT);
         loseLedger();

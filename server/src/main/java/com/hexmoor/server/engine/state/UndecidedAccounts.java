@@ -2,6 +2,7 @@ package com.hexmoor.server.engine.state;
 
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.DependencyGraph;
+import com.hexmoor.server.graph.QueuePool;
 import java.util.Arrays;
 
 /**
@@ -12,11 +13,13 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
     /** Sorted. */
     final long[] queuedAccounts;
 
+    private final QueuePool queues;
     private int waitingAccountCount;
     private long waitingLegCount;
 
     UndecidedAccounts(Accounts accounts, DependencyGraph graph) {
         graph.resolveDecidedChecks();
+        queues = accounts.queues;
         queuedAccounts = accounts.sums.listAccounts(true);
         waitingAccountCount = queuedAccounts.length;
         waitingLegCount = accounts.sums.countLegsWithoutQueue();
@@ -36,6 +39,7 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
         if (waitingLegCount > 0) {
             graph.observeLoggedLegs(this);
         }
+        queues.changeCaptureReadCount(queuedAccounts.length);
         for (long account : queuedAccounts) {
             accounts.observe(account, this, 0);
         }
@@ -48,6 +52,7 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
     @Override
     public final void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
         onQueuedAccount(account, balance, overdraftLimit, state);
+        queues.changeCaptureReadCount(-1);
         waitingAccountCount--;
         completeIfDecided();
     }
