@@ -10,6 +10,6 @@
 
 **Rejected, by reasoning.** Only leaving the entries out would let the real heap exceed the budget by half.
 
-**Cost.** A two-leg transfer in flight is charged 2,160 bytes instead of 1,488, and about a third fewer dependent debits can wait. On a large heap, half as many balance reads can wait.
+**Cost.** A two-leg transfer in flight is charged 2,160 bytes instead of 1,488, and 30 to 40% fewer dependent debits can wait. On a large heap, half as many balance reads can wait.
 
-**Test.** `WaitingMemoryTest.capturesOfAccountsWithWaitingChecksKeepTheSize` failed before the fix.
+**Test.** `WaitingMemoryTest.capturesOfAccountsWithWaitingChecksKeepTheSize` failed before the fix. The process test now holds, with 3,754 transfers waiting.

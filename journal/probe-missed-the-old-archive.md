@@ -8,4 +8,4 @@
 
 **Fix and cost.** [Lookups no longer depend on the probe](retry-at-the-start-of-an-outage.md).
 
-**Test.** The process test now holds. `OldRetryTest.retryAtTheStartOfAnOutageStallsNoFreshTransfer` covers an outage that no probe has noticed; none restores a cluster first.
+**Test.** The process test now holds, and so does a second one, in which the probe missed failing reads. `OldRetryTest.retryAtTheStartOfAnOutageStallsNoFreshTransfer` covers an outage that no probe has noticed; none restores a cluster first.

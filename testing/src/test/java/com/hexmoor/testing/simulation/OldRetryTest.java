@@ -263,6 +263,9 @@ class OldRetryTest {
 
     @Test
     void lookupsEndSoonAfterTheLastOldRetry() {
+        // A gateway looks up the openings that precede its first report.
+        double setupLookupCount =
+                cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total");
         EmptyIdCovers.installInterceptor(cluster);
         fillArchive(false);
         requireResults(submitOperations(createTransfers(1, 600)), SECOND);
@@ -272,7 +275,7 @@ class OldRetryTest {
         }
 
         assertThat(cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total"))
-                .isEqualTo(600);
+                .isEqualTo(setupLookupCount + 600);
     }
 
     /** Retries an archived debit outageNanos into an outage. The account's balance covers only one more debit. */
