@@ -32,14 +32,23 @@ had an unbalanced transfer, so one that recurs after the load is left to the has
 **Tests.** `DivergedReplicaTest.divergedSurvivorCommitsNoOverdraft` and `ledgerResumesAfterAnotherHasStoredItsWrongOutcome`; `ConservationCheckTest`. The simulator fails a seed in which an undamaged replica finds an imbalance.
 The tests of voting now move an amount between two accounts, because they need a divergence that lasts.
 
+## Account pages and totals
+
+These name an exact position, so all correct replicas send the same bytes. The gateway now asks two, and a third if they differ. The first version asked the second replica even if no relay reported it live, which failed
+`QueryFaultsTest.slowQueryRunsOnOneReplica`. It also waited without a bound for one that was catching up.
+
+**Cost.** Each such query runs on two replicas and has the latency of the slower. A live replica that stays silent adds 500 ms.
+
+**Tests.** `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer`; `ComparedAnswersTest`.
+
 ## What remains
 
 A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums and its total: an altered opening balance, a leg on another account, a wrong bound or a lost id.
 More checksums would lower the probability. They cannot close the gap, because a value can change before its checksum is computed.
 
-Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica, and a lone survivor finishes the sequenced transfers.
+Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica. A lone survivor finishes the sequenced transfers, because transfers that avoid its ledger can depend on those, and must keep committing.
 Take two runs in which only one replica is reachable: in one it is correct, and in the other it has diverged consistently. No other node holds the ledger's accounts, so none can tell
 the runs apart. The answer must be accepted in the first, so it is accepted in the second. Waiting for a second copy only while one is live would narrow the window without closing it,
-and would give every transfer the latency of the second zone. It was not built either.
+and would give every transfer the latency of the second zone. It was not built for outcomes, balance reads, lookups, statements or log pages.
 
-The expected failures are `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
+The expected failures are `ComparedAnswersTest.divergedReplicaGivesNoWrongBalance` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.

@@ -27,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * Gets one query answered by some replica of its ledger. It adds the next replica after a refusal, a closed link or
  * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica
  * at once.
+ *
+ * <p>Accounts and totals need two equal answers while the relays hear from another replica that may still give one. The
+ * wait for it ends if it is silent, as while it catches up, and after half of the remaining timeout.
  */
 final class QueryRouter {
     private static final long HEDGE_DELAY_NANOS = 100_000_000;
     /** A replica also reports progress while its disk hangs, so that delays the second replica only this long. */
     private static final long MAX_PROGRESS_DELAY_NANOS = 2_000_000_000;
 
+    private static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
     private static final long CHECK_INTERVAL_NANOS = 10_000_000;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
@@ -44,6 +48,8 @@ final class QueryRouter {
         final ArrayDeque<NodeConfig> untriedNodes;
         final boolean hasAlternatives;
         final List<Link> pendingLinks = new ArrayList<>(1);
+        final AnswerComparison answers = new AnswerComparison();
+        long answerNanos;
         long hedgeNanos;
         long progressDelayNanos;
         long maxHedgeNanos;
@@ -56,6 +62,10 @@ final class QueryRouter {
             this.onReply = onReply;
             this.untriedNodes = new ArrayDeque<>(nodes);
             this.hasAlternatives = nodes.size() > 1;
+        }
+
+        boolean isCompared() {
+            return hasAlternatives && (query instanceof Query.Accounts || query instanceof Query.Totals);
         }
     }
 
@@ -104,7 +114,11 @@ final class QueryRouter {
         long timeoutNanos = call.caller.deadlineNanos() - runtime.getNanoTime();
         call.progressDelayNanos = Math.clamp(timeoutNanos / 4, HEDGE_DELAY_NANOS, MAX_PROGRESS_DELAY_NANOS);
         calls.put(++lastRequestId, call);
-        tryNextReplica(lastRequestId, call);
+        long requestId = lastRequestId;
+        tryNextReplica(requestId, call);
+        if (call.isCompared() && hasUntriedLiveNode(call)) {
+            tryNextReplica(requestId, call);
+        }
     }
 
     void onReply(Link link, ByteReader in) {
@@ -129,6 +143,13 @@ final class QueryRouter {
                 && runtime.getCluster().nodes().get(link.getPeer()).role() == Role.LEDGER) {
             preferredNodes.put(call.ledger, link.getPeer());
         }
+        if (call.isCompared() && !call.answers.addAnswer(reply)) {
+            call.answerNanos = runtime.getNanoTime();
+            if (!tryCompleteWithOnlyAnswer(requestId, call) && call.pendingLinks.isEmpty()) {
+                tryNextReplica(requestId, call);
+            }
+            return;
+        }
         complete(requestId, call, reply);
     }
 
@@ -145,9 +166,34 @@ final class QueryRouter {
             String text = "no replica of ledger=%s answered for position=%d before the timeout"
                     .formatted(getCode(call.ledger), call.query.position());
             complete(requestId, call, new Reply.Failure(ErrorCode.TIMEOUT, text));
-        } else if (call.pendingLinks.removeIf(link -> !link.isOpen()) || nowNanos >= call.hedgeNanos) {
+        } else if (!tryCompleteWithOnlyAnswer(requestId, call)
+                && (call.pendingLinks.removeIf(link -> !link.isOpen()) || nowNanos >= call.hedgeNanos)) {
             tryNextReplica(requestId, call);
         }
+    }
+
+    private boolean tryCompleteWithOnlyAnswer(long requestId, Call call) {
+        Reply answer = call.answers.getOnlyAnswer();
+        if (answer == null || awaitsSecondAnswer(call, runtime.getNanoTime())) {
+            return false;
+        }
+        complete(requestId, call, answer);
+        return true;
+    }
+
+    private boolean awaitsSecondAnswer(Call call, long nowNanos) {
+        long waitNanos = nowNanos - call.answerNanos;
+        boolean areAllSilent = call.untriedNodes.isEmpty() && nowNanos >= call.hedgeNanos;
+        if ((areAllSilent && waitNanos >= SECOND_ANSWER_TIMEOUT_NANOS)
+                || waitNanos >= call.caller.deadlineNanos() - nowNanos) {
+            return false;
+        }
+        return hasUntriedLiveNode(call)
+                || call.pendingLinks.stream().map(Link::getPeer).anyMatch(getLiveNodes(call.ledger)::contains);
+    }
+
+    private boolean hasUntriedLiveNode(Call call) {
+        return call.untriedNodes.stream().map(NodeConfig::index).anyMatch(getLiveNodes(call.ledger)::contains);
     }
 
     private void tryNextReplica(long requestId, Call call) {
@@ -171,7 +217,10 @@ final class QueryRouter {
                 return;
             }
         }
-        if (call.pendingLinks.isEmpty()) {
+        if (call.pendingLinks.isEmpty() && call.answers.hasDifferentAnswers()) {
+            String text = "the reachable replicas of ledger=" + getCode(call.ledger) + " give different answers";
+            complete(requestId, call, new Reply.Failure(ErrorCode.LEDGER_UNAVAILABLE, text));
+        } else if (call.pendingLinks.isEmpty() && !tryCompleteWithOnlyAnswer(requestId, call)) {
             String text = "no requested replica of ledger=" + getCode(call.ledger) + " is reachable";
             complete(
                     requestId,
@@ -187,11 +236,15 @@ final class QueryRouter {
         call.onReply.accept(reply);
     }
 
-    private List<NodeConfig> rankReplicas(int ledger) {
+    private List<Integer> getLiveNodes(int ledger) {
         ClusterHealth view = health.get();
-        List<Integer> liveNodes = view == null || ledger >= view.ledgers().size()
+        return view == null || ledger >= view.ledgers().size()
                 ? List.of()
                 : view.ledgers().get(ledger).liveNodes();
+    }
+
+    private List<NodeConfig> rankReplicas(int ledger) {
+        List<Integer> liveNodes = getLiveNodes(ledger);
         int zone = runtime.getSelf().zone();
         return runtime.getCluster().findReplicas(ledger).stream()
                 .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))

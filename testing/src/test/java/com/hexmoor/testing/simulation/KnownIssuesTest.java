@@ -38,7 +38,6 @@ class KnownIssuesTest {
     private final Transfer payment = Transfer.of(TransferId.of(1), "USD", PAYER, PAYEE, 1);
 
     @Test
-    @ExpectedFailure(READ_PROMISE)
     void divergedReplicaGivesNoWrongAnswer() {
         checkReadAfterDivergence("ledger-usd-0");
     }
