@@ -6,8 +6,7 @@ import java.util.List;
 
 /**
  * One blocked Bloom filter over the hot keys, so a fresh id costs one cache line however many runs exist. It has a page
- * for each key prefix. It reaches its budget, and drops the keys that are no longer hot, by rebuilding one page at a
- * time. That size does not depend on the number of keys, so memory is level under load.
+ * for each key prefix. It grows, and drops the keys that are no longer hot, by rebuilding one page at a time.
  */
 final class IdFilter {
     private static final int BACKLOG_BITS_PER_KEY = 8;
@@ -34,7 +33,7 @@ final class IdFilter {
     private int minPageBlocks;
     private int maxPageBlocks;
 
-    /** If isPreallocated, {@link #load} allocates all of memoryBytes, and otherwise only what its keys need. */
+    /** If isPreallocated, {@link #load} allocates all of memoryBytes, and the filter never grows. */
     IdFilter(long memoryBytes, boolean isPreallocated) {
         int pageCount = Math.clamp(Long.highestOneBit(memoryBytes >>> 23), MIN_PAGE_COUNT, MAX_PAGE_COUNT);
         pages = new long[pageCount][];
@@ -45,7 +44,7 @@ final class IdFilter {
         setMemoryBytes(memoryBytes);
     }
 
-    /** Changes the budget. Pages take the new size when they are rebuilt. */
+    /** Changes the budget. Pages above it shrink when they are rebuilt. */
     void setMemoryBytes(long memoryBytes) {
         maxPageBlocks = Math.clamp(memoryBytes / (pages.length + 1) / BloomBlock.BYTES, 1, 1 << 27);
         minPageBlocks = isPreallocated ? maxPageBlocks : Math.min(MIN_PAGE_BLOCKS, maxPageBlocks);
@@ -59,16 +58,6 @@ final class IdFilter {
             }
         }
         return false;
-    }
-
-    /** Returns whether every page has its share of the budget. */
-    boolean matchesBudget() {
-        for (long[] page : pages) {
-            if (page.length != getPageLength(maxPageBlocks)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Fills a new filter from sources, which hold entryCount entries. */
@@ -119,7 +108,7 @@ final class IdFilter {
     }
 
     /**
-     * Returns whether the next page is crowded, and rebuilding it would drop a quarter of its keys.
+     * Returns whether the next page is crowded, and rebuilding it would enlarge it or drop a quarter of its keys.
      *
      * @param removedCount the keys that have left the hot set since {@link #load}
      */
@@ -127,7 +116,7 @@ final class IdFilter {
         int length = pages[nextPageIndex].length;
         long keyCount = hotCount + removedCount - removedCounts[nextPageIndex];
         return (long) pages.length * (length - PAGE_START) * Long.SIZE < keyCount * REBUILD_BITS_PER_KEY
-                && 4 * hotCount <= 3 * keyCount;
+                && (getTargetLength(hotCount) > length || 4 * hotCount <= 3 * keyCount);
     }
 
     /** Returns whether the next page could grow, and is so crowded that many fresh ids would need cold checks. */
@@ -140,7 +129,7 @@ final class IdFilter {
     /** Replaces the next page. One may be in progress at a time. */
     final class Rebuild {
         private final int index = nextPageIndex;
-        private final int length = getPageLength(maxPageBlocks);
+        private final int length;
         private final long hotCount;
         private final long removedCount;
         private long[] page = sparePage;
@@ -148,6 +137,10 @@ final class IdFilter {
         Rebuild(long hotCount, long removedCount) {
             this.hotCount = hotCount;
             this.removedCount = removedCount;
+            int targetLength = getTargetLength(hotCount);
+            // A steady size lets pages be reused.
+            boolean grows = targetLength >= 2L * pages[index].length || targetLength == getPageLength(maxPageBlocks);
+            length = grows ? targetLength : Math.min(pages[index].length, getPageLength(maxPageBlocks));
         }
 
         /** Runs on the background thread. */

@@ -27,14 +27,15 @@ final class IdFilterRebuilder {
 
     /** Starts a rebuild if one is due for hotCount keys, and returns when to call again. */
     long doWork(long nowNanos, long hotCount) {
-        if (isRunning || (filter.matchesBudget() && !filter.needsRebuild(hotCount, tiers.getRemovedCount()))) {
+        if (isRunning || !(filter.isOversized() || filter.needsRebuild(hotCount, tiers.getRemovedCount()))) {
             return Long.MAX_VALUE;
         }
         if (nowNanos < nextStartNanos && !filter.isFarBehind(hotCount)) {
             return nextStartNanos;
         }
         isRunning = true;
-        nextStartNanos = nowNanos + IdRunJobs.STEP_INTERVAL_NANOS;
+        // Small pages are quick to rebuild, and soon outgrown.
+        nextStartNanos = nowNanos + Math.min(IdRunJobs.STEP_INTERVAL_NANOS, hotCount);
         IdFilter.Rebuild rebuild = filter.new Rebuild(hotCount, tiers.getRemovedCount());
         List<IdRun> runs = tiers.getFilteredRuns();
         queue.execute(() -> rebuild.addRuns(runs, jobs.scratch.entries()), () -> {
