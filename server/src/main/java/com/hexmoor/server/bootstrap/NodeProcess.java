@@ -28,6 +28,7 @@ import com.hexmoor.server.process.metrics.MetricRegistry;
 import com.hexmoor.server.process.metrics.ProcessMetrics;
 import com.hexmoor.server.process.net.BufferBudget;
 import com.hexmoor.server.process.net.ClientConnector;
+import com.hexmoor.server.process.net.ConnectionLimits;
 import com.hexmoor.server.process.net.ConnectionTable;
 import com.hexmoor.server.process.net.InProcessLink;
 import com.hexmoor.server.process.net.LinkPurpose;
@@ -235,7 +236,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         }
     }
 
-    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off, and keeps unreserved buffers to a third of the heap. */
+    /** Leaves file descriptors for links to nodes, so that clients cannot cut the gateway off. */
     private int getMaxClientConnections() {
         long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? system.getMaxFileDescriptorCount()
@@ -243,7 +244,7 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         long availableCount = Math.max(
                 descriptorCount / 2,
                 descriptorCount - 512 - 4L * cluster.nodes().size());
-        long memoryCount = getMemoryBytes() / 3 / BufferBudget.UNRESERVED_BYTES;
+        long memoryCount = new ConnectionLimits(cluster.settings(), getMemoryBytes()).getMaxClientCount();
         return (int) Math.min(
                 cluster.settings().getInt("max_client_connections", 16_384), Math.min(availableCount, memoryCount));
     }

@@ -1,18 +1,19 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.Operation;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongPredicate;
-import org.agrona.collections.Long2LongHashMap;
 
 /** The sums of the legs on one ledger's accounts, wrapped to 64 bits. An account whose legs cancel out takes no memory. */
 final class NetAmounts {
-    private final Long2LongHashMap amountsByAccount = new Long2LongHashMap(0);
+    private final Map<Long, Long> amountsByAccount = new HashMap<>();
 
     void addLegs(Operation operation, int ledger, LongPredicate accounts) {
         for (int leg = 0; leg < operation.legCount; leg++) {
             long account = operation.legAccounts[leg];
             if (operation.legLedgers[leg] == ledger && accounts.test(account)) {
-                long netAmount = amountsByAccount.get(account) + operation.legAmounts[leg];
+                long netAmount = getAmount(account) + operation.legAmounts[leg];
                 if (netAmount == 0) {
                     amountsByAccount.remove(account);
                 } else {
@@ -23,6 +24,6 @@ final class NetAmounts {
     }
 
     long getAmount(long account) {
-        return amountsByAccount.get(account);
+        return amountsByAccount.getOrDefault(account, 0L);
     }
 }

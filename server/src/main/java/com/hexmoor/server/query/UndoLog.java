@@ -6,19 +6,21 @@ import com.hexmoor.server.engine.rules.AccountTerms;
 import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import com.hexmoor.server.storage.history.HistoryScanner;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The net changes to a ledger's accounts between two positions, which turn the later state into the earlier one. */
 public final class UndoLog {
     private final NetAmounts netAmounts = new NetAmounts();
 
-    private final Long2ObjectHashMap<AccountTerms> earlierTerms = new Long2ObjectHashMap<>();
-    private final LongHashSet openedAccounts = new LongHashSet();
+    private final Map<Long, AccountTerms> earlierTerms = new HashMap<>();
+    private final Set<Long> openedAccounts = new HashSet<>();
 
     private UndoLog() {}
 

@@ -1,10 +1,12 @@
 package com.hexmoor.server.relay;
 
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The chains of one replica's publication, since its last restart. */
 final class ChainSet {
-    final Long2ObjectHashMap<Chain> byAccount = new Long2ObjectHashMap<>();
+    /** Clients choose account numbers, and HashMap bounds the cost of collisions. */
+    final Map<Long, Chain> byAccount = new HashMap<>();
 
     /** Later links are ignored, because each is relative to the one before. It is 0 before the first restart. */
     long maxPosition;

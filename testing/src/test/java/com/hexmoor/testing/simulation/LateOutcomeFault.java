@@ -78,6 +78,7 @@ final class LateOutcomeFault {
         clone.setDisk(machine.getDisk().copy());
         clone.start(_ -> new ScriptedNode((_, _) -> {}));
         int generation = clone.getDisk().list(root).stream()
+                .filter(name -> name.startsWith("generation-"))
                 .mapToInt(marker -> Integer.parseInt(marker.replace("generation-", "")))
                 .max()
                 .orElseThrow();

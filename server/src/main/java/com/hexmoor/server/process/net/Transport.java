@@ -94,7 +94,9 @@ public final class Transport {
     }
 
     public void listenForNodes(Function<LinkPurpose, ManagedLink.Listener> listeners) {
-        var connections = new ConnectionTable(4096 + 8 * cluster.nodes().size());
+        var connections = new ConnectionTable(
+                new ConnectionLimits(cluster.settings(), Runtime.getRuntime().maxMemory())
+                        .getMaxNodePortCount(cluster.nodes().size()));
         listen(
                 self.port(),
                 tls.fromNodes(),

@@ -10,12 +10,13 @@ import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongHashSet;
 
 /**
  * Answers balance reads at the position that a relay gave them.
@@ -56,7 +57,7 @@ public final class BalanceReader {
 
     private final List<LateRead> lateReads = new ArrayList<>();
     /** By account: when a read first found another one waiting, since the last answer. */
-    private final Long2LongHashMap stallStartNanos = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Map<Long, Long> stallStartNanos = new HashMap<>();
 
     private long earlyBytes;
     private int waitingCount;
@@ -146,7 +147,7 @@ public final class BalanceReader {
         return accountWaitingCount == 0
                 || (waitingCount < MAX_WAITING_READS
                         && accountWaitingCount < MAX_WAITING_READS_PER_ACCOUNT
-                        && nowNanos - stallStartNanos.computeIfAbsent(account, (long _) -> nowNanos) < MAX_STALL_NANOS);
+                        && nowNanos - stallStartNanos.computeIfAbsent(account, _ -> nowNanos) < MAX_STALL_NANOS);
     }
 
     /** The reads of one request. */
@@ -229,7 +230,7 @@ public final class BalanceReader {
                 return;
             }
             correctionCount++;
-            var accounts = new LongHashSet();
+            var accounts = new HashSet<Long>();
             balances.forEach(read -> accounts.add(read.account));
             history.scan(
                     correctionQueue,

@@ -1,0 +1,23 @@
+package com.hexmoor.server.process.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.config.Settings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ConnectionLimitsTest {
+    @Test
+    void incompleteHandshakesOnBothPortsTakeUnderHalfOfASmallHeap() {
+        var limits = new ConnectionLimits(new Settings(Map.of("tls_provider", "jdk")), 256 << 20);
+
+        assertThat((limits.getMaxClientCount() + limits.getMaxNodePortCount(13)) * 32_768)
+                .isLessThan(128 << 20);
+    }
+
+    @Test
+    void heapOfOneGibibyteAllowsTheDefaultLimit() {
+        assertThat(new ConnectionLimits(new Settings(Map.of()), 1 << 30).getMaxClientCount())
+                .isGreaterThan(16_384);
+    }
+}
