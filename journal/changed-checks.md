@@ -66,3 +66,33 @@ Another model read the changes to existing tests in `72964f4..9f98352`. It wrote
 | `SequencerClockTest`, `OldRetryTest` | The extracted setup keeps its values, order and limits. Both gain cases. |
 | `MisplacedMetadataTest.version2BaseThatContradictsASegmentRangeIsRefused` | It adds a lost catalog. The expected text is shorter because the message changed; the exception type and the segment assertion remain. The new expected failure is a separate case. |
 | `AccountFileTest`, `BackfillTest`, `ClusterCommandTest`, `DependencyGraphTest`, `LogRepairTest`, `SnapshotTest` | Added cases only. |
+
+## Third review
+
+A third model read the changes to existing tests, helpers and the simulator in `0d0b077..1b315c26`. It wrote none of them.
+
+| Made strict again | Weakness | Now |
+|---|---|---|
+| `statusWarnsForTheLengthOfAnArchiveOutage` | The old times asserted the late warning. The new ones allowed a warning after 50 s, and dropped the check at 130 s. | None at 58 s; one at 62 s and at 130 s |
+| `lookupsEndSoonAfterTheLastOldRetry` | It excused any number of lookups during the setup. | At most one for each call of the setup |
+| `LostLogTest` | Reports from every zone are right, but it would also pass if the leader admitted nothing. | The new log must grow. |
+
+The product passes all three.
+
+| Accepted | Verdict |
+|---|---|
+| `EmptyIdCovers` | The five cases need sequenced retries, which gateways now prevent. Their limits are unchanged, and new cases without it require that none is sequenced. |
+| `chainGivesEntriesOnlyToTheLegsOfItsAccount` | It subtracts exactly the 672 bytes by which a queue's charge grew. The entry count is unchanged. |
+| The balance injectors | A changed total no longer reaches a vote, so the voting tests conserve it. The two former expected failures keep the old fault, and their conserved variants are known issues. |
+| `followsJumpOfFiveOfTheNineClocks` | Its predecessor required what `twoWrongClocksExpireNoTransfer` forbids. Same assertions. |
+| `OnDemandFileTest` | The mode that held a descriptor is gone; `SnapshotSegmentTest` covers the hard links that replace it. |
+| `RestoreTest` | It takes over the check that `completeCopy` no longer makes. |
+| `TokenTableTest` | It now starts a term before each measurement, as the upgrade does. The growth must still be 0. |
+| `TokenCheckerTest` | The old outage cut off the sequencers too. That exact case is still an expected failure, as `isolatedNodeRefusesATokenRevokedJustBefore`. |
+| The other removals of `@ExpectedFailure` | Their assertions and workloads are unchanged. Some fixes cover only part of the promise, such as account pages but not balance reads in `divergedReplicaGivesNoWrongAnswer`; the rest has new expected failures. |
+| `Supervisor`, `SimulatedProcess` | Stricter: an imbalance fails a seed, and `Membership.doWork` runs. The simulator's new faults are off by default. |
+| `LateOutcomeFault` | It skips the new marker files when it parses generation numbers. |
+
+**A test that failed by chance.** `siblingsTakeTheResultsOfTheReplicaThatAnsweredTheLookups` failed at `3e19a721`, although all replicas agreed. With a probability of 0.2, `FinalAudit`
+also waits until no node reports a problem, and any change to the schedule can alter that draw. The test waits during an archive outage, which the leader rightly reports.
+It now always allows that problem, and no other. This review made that change, so it has had no independent check.

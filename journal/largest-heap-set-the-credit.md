@@ -11,5 +11,6 @@
 **Rejected, by reasoning.** With the smallest credit, one replica that is catching up, or a standby with many ledgers, would limit every transfer.
 
 **Cost.** The credit can be one report older. The smallest replica and the standby can still pause until the stall ends, which leaves a majority.
+`burstOfDependentDebitsFitsTheSmallestHeap` is the expected failure; it has no standby.
 
 **Test.** `LostLedgerBacklogTest.burstOfDependentDebitsFitsTheSmallerHeapsOfAMajority` failed before the fix. The process test now holds, with 4,509 transfers waiting. The change to the probes has no test of its own.

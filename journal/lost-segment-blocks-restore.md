@@ -13,5 +13,6 @@ position before it, and with consent starts again at that position. A missing ol
 **Rejected, not built.** Verifying all segments after the snapshot before choosing the position would delay every restore.
 
 **Cost and limits.** An abandoned attempt leaves a directory without a state in the new store, which `restore` ignores. A ledger that has lost its first records and has no snapshot still fails the restore.
+No fix was tried for that; `lostFirstSegmentWithoutASnapshotIsRestoredWithConsent` is the expected failure.
 
 **Tests.** `RestoreCommandTest.damagedSegmentAfterTheSnapshotNeedsConsent` and `missingSegmentsBeforeTheSnapshotDoNotLimitThePosition`.

@@ -7,6 +7,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
+| A [replica of another log](history-of-another-log.md), after every other node is rolled back | It may skip dropped log segments if it has no local record, or if the previous release started the next segment and the positions are equal. |
 
 ## Possible crash or hang
 
@@ -17,6 +18,8 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
 | `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
 | `log export --follow` | It retries a wrong CA or host name without end. |
+| `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
+| `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
 
 ## Not tried on real processes
 

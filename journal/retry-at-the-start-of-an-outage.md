@@ -32,3 +32,6 @@ When the asked replica stops, such ids wait 100 ms for the next. Fresh ordered i
 **Tests.** Seven cases of `OldRetryTest` failed before the fix, among them `retryAtTheStartOfAnOutageStallsNoFreshTransfer`, and
 `Version2IdsTest.intervalsForTheGatewaysCoverTheOrderedIdsOfOpenPartitions` covers the old ids. The process test now holds. Five existing cases need sequenced
 retries; they keep their assertions, and `EmptyIdCovers` gives their gateway empty intervals.
+
+**Still open.** Replicas of the previous release omit unordered ids from the intervals, so the stall remains until they are upgraded.
+`retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer` imitates them with `EmptyIdCovers`, and is expected to fail.

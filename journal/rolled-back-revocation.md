@@ -19,6 +19,7 @@ uploader's configuration, not from the log, so an edited `cluster.toml` could ha
 the version of the log's own layout, which no file can change, and a sequencer's first read includes the newest object of `cluster/states/`. A halted leader finishes no move, since
 that would raise its version. This costs one field, which earlier releases ignore, and up to two reads at a start.
 
-**Limits.** By reading, a rollback that loses a single token change is undetected if the leader also adds a new `admin_token_hash`. The halted cluster's gateways still have the old token table.
+**Still open; no fix was tried.** A rollback that loses a single token change is undetected if the leader also adds a new `admin_token_hash`, which raises the table's version. The halted cluster's gateways
+still answer reads by the old table. The expected failures are `rollbackOfARevocationIsDetectedWithANewAdminTokenHash` and `haltedClusterRefusesATokenWhoseRevocationItLost`.
 
 **Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, `rollbackOfAnArchivedLayoutChangeIsDetected`, `rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected`.

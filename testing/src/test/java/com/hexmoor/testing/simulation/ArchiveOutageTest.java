@@ -29,8 +29,9 @@ class ArchiveOutageTest {
 
     @Test
     void statusWarnsForTheLengthOfAnArchiveOutage() {
-        assertThat(collectWarningsAfter(1, 50)).isEmpty();
-        assertThat(collectWarningsAfter(1, 12)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
+        assertThat(collectWarningsAfter(1, 58)).isEmpty();
+        assertThat(collectWarningsAfter(1, 4)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
+        assertThat(collectWarningsAfter(1, 68)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
         assertThat(collectWarningsAfter(0, 60)).isEmpty();
     }
 

@@ -15,6 +15,7 @@ import com.hexmoor.testing.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** On a healed, idle cluster: waits for the replicas to agree, reads each of them, and checks the whole history. */
 final class FinalAudit {
@@ -36,11 +37,19 @@ final class FinalAudit {
 
     /** Returns the position at which all replicas agree. */
     long waitForAgreement() {
+        return waitForAgreement(_ -> !awaitsNoProblems);
+    }
+
+    /** Also waits until every problem of every node matches isProblemAllowed. */
+    long waitForAgreement(Predicate<String> isProblemAllowed) {
         long position = ((Reply.Position)
                         sendRequests(List.of(new Request.ReadPosition())).getFirst())
                 .position();
         context.requireProgress(
-                "all replicas agree", TIMEOUT_NANOS, () -> pollAgreement(position), () -> "position=" + position);
+                "all replicas agree",
+                TIMEOUT_NANOS,
+                () -> pollAgreement(position, isProblemAllowed),
+                () -> "position=" + position);
         return position;
     }
 
@@ -70,7 +79,7 @@ final class FinalAudit {
         return log;
     }
 
-    private boolean pollAgreement(long position) {
+    private boolean pollAgreement(long position, Predicate<String> isProblemAllowed) {
         if (context.getScheduler().getNowNanos() < nextPollNanos) {
             return false;
         }
@@ -82,7 +91,7 @@ final class FinalAudit {
             }
             NodeStatus status = machine.getStatus();
             if (!status.ready()
-                    || (awaitsNoProblems && !status.problems().isEmpty())
+                    || !status.problems().stream().allMatch(isProblemAllowed)
                     || status.replicas().size() != machine.getConfig().ledgers().size()) {
                 return false;
             }

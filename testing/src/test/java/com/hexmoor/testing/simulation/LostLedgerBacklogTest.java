@@ -35,6 +35,7 @@ class LostLedgerBacklogTest {
     private static final long FIRST_CUSTOMER = 5_000_000;
     private static final int PAYEE_COUNT = 60;
     private static final String INDEPENDENCE_PROMISE = "a transfer that depends on no waiting one commits";
+    private static final String INPUT_PROMISE = "every copy of USD takes its input";
 
     private final StartedCluster cluster = new StartedCluster(
             new Topology(LEDGERS, 3, 1, 0, 0), Map.of("hash_range_bits", "12"), Link.MAX_MESSAGE_BYTES);
@@ -148,6 +149,17 @@ class LostLedgerBacklogTest {
     }
 
     @Test
+    @ExpectedFailure(INPUT_PROMISE)
+    void burstOfDependentDebitsFitsTheSmallestHeap() {
+        checkPositionsAfterBurst(List.of("ledger-usd-0", "ledger-usd-1"));
+    }
+
+    @Test
+    void burstOfDependentDebitsFitsEqualHeaps() {
+        checkPositionsAfterBurst(List.of());
+    }
+
+    @Test
     void chainsOfAccountsWithManyWaitingLegsFitTheHeap() {
         openCustomers("USD", PAYEE_COUNT);
         loseLedger();
@@ -223,6 +235,32 @@ class LostLedgerBacklogTest {
         assertThat(debits.subList(10, 20)).allMatch(call -> call.getLastResult().code() == ResultCode.OVERLOADED);
         assertThat(countWaitingOnUsd()).isEqualTo(150);
         requireRecovery();
+    }
+
+    /** Gives the nodes of largeNodeIds 1 GiB, and submits more dependent debits than the other USD nodes can hold. */
+    private void checkPositionsAfterBurst(List<String> largeNodeIds) {
+        for (String nodeId : largeNodeIds) {
+            SimulatedMachine machine = cluster.getMachine(nodeId);
+            machine.crash();
+            machine.setMemoryBytes(1 << 30);
+            machine.start(NodeFactory::createNode);
+        }
+        scheduler.runFor(10 * SECOND);
+        openCustomers("USD", 130 * PAYEE_COUNT);
+        loseLedger();
+
+        submitOperations(130, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+        submitOperations(130 * PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
+        scheduler.runFor(3 * SECOND);
+        requireIndependentWork();
+
+        long expectedPosition = cluster.getMachine("ledger-usd-0").getStatus().position();
+        scheduler.runFor(5 * SECOND);
+        assertThat(cluster.context.findMachines(
+                        node -> node.ledgers().contains(0) && !node.ledgers().contains(1)))
+                .map(machine -> machine.getStatus().position())
+                .as(INPUT_PROMISE)
+                .allMatch(position -> position >= expectedPosition);
     }
 
     /** Fills USD's budget with waiting debits, and delayNanos later pays 1 to an idle, empty account and back. */

@@ -78,6 +78,7 @@ class LostLogTest {
         List<SimulatedMachine> sequencers = context.findMachines(node -> node.role() == Role.SEQUENCER);
         List<SimulatedDisk> oldDisks =
                 sequencers.stream().map(sequencer -> sequencer.getDisk().copy()).toList();
+        long oldPosition = sequencers.getFirst().getStatus().position();
         submitTransfers(workload, 20);
         context.requireProgress(
                 "every replica executes the transfers",
@@ -104,6 +105,9 @@ class LostLogTest {
         List<SimulatedClient.Call> calls = submitTransfers(workload, 10);
         context.getScheduler().runFor(20 * SECOND);
 
+        assertThat(sequencers)
+                .as("the leader admits the new transfers")
+                .anyMatch(sequencer -> sequencer.getStatus().position() > oldPosition);
         assertThat(calls).noneMatch(SimulatedClient.Call::isFinished);
     }
 

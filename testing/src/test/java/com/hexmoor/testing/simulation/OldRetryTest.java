@@ -103,6 +103,13 @@ class OldRetryTest {
     }
 
     @Test
+    @ExpectedFailure(FRESH_PROMISE)
+    void retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer() {
+        EmptyIdCovers.installInterceptor(cluster);
+        checkDebitAfterRetry(2000, 0);
+    }
+
+    @Test
     void retryOfAnUnsealedIdAtTheStartOfAnOutageStallsNoFreshTransfer() {
         checkDebitAfterRetry(400, 0);
     }
@@ -238,7 +245,7 @@ class OldRetryTest {
         SimulatedMachine restarted = cluster.getMachine("ledger-usd-1");
         restarted.losePower();
         restarted.start(NodeFactory::createNode);
-        audit.waitForAgreement();
+        audit.waitForAgreement(problem -> problem.startsWith("Cannot use the archive"));
 
         archive.setFailureProbability(0);
         audit.auditCluster();
@@ -266,6 +273,8 @@ class OldRetryTest {
         // A gateway looks up the openings that precede its first report.
         double setupLookupCount =
                 cluster.getMachine("gateway-0").getRunningProcess().sumMetric("hexmoor_gateway_id_lookups_total");
+        assertThat(setupLookupCount)
+                .isLessThanOrEqualTo(cluster.workload.getCalls().size());
         EmptyIdCovers.installInterceptor(cluster);
         fillArchive(false);
         requireResults(submitOperations(createTransfers(1, 600)), SECOND);

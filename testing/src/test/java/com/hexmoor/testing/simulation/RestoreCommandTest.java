@@ -243,6 +243,19 @@ class RestoreCommandTest {
                 .contains(keys.getFirst(), "no longer needs");
     }
 
+    @Test
+    @ExpectedFailure("unreadable after position 0")
+    void lostFirstSegmentWithoutASnapshotIsRestoredWithConsent() throws IOException {
+        removeTailOverlap();
+        for (String key : listKeys("ledgers/USD/snapshots/.*")) {
+            Files.delete(getOldPath(key));
+        }
+        assertThat(runRestore(0, "old", "first")).contains("restored at position " + position);
+        Files.delete(getOldPath(listSegmentKeys().getFirst()));
+
+        assertThat(runRestore(0, "old", "second", "--accept-data-loss")).contains("restored at position");
+    }
+
     /** Another receipt has the same effect as another ledger's segment with this one's number and positions. */
     @ParameterizedTest
     @ValueSource(ints = {0, -2})

@@ -11,6 +11,7 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.config.Role;
+import com.hexmoor.server.gateway.TokenSecrets;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
@@ -69,6 +70,38 @@ class UndetectedRollbackTest {
     }
 
     @Test
+    @ExpectedFailure(PROMISE)
+    void rollbackOfARevocationIsDetectedWithANewAdminTokenHash() {
+        rollBackRevocation();
+        for (SimulatedMachine machine : machines) {
+            ClusterConfig config = machine.getFileConfig();
+            machine.setFileConfig(new ClusterConfig(
+                    config.clusterId(),
+                    config.layout(),
+                    TokenSecrets.hashSecret("new admin token"),
+                    config.settings().withOverrides(Map.of("hash_secret", config.adminTokenHash()))));
+        }
+        requireNoAdmission();
+    }
+
+    @Test
+    @ExpectedFailure("the replies to a revoked token")
+    void haltedClusterRefusesATokenWhoseRevocationItLost() {
+        String secret = rollBackRevocation();
+        requireNoAdmission();
+
+        var replies = new ArrayList<Reply>();
+        var client = new SimulatedClient(cluster.context, "payer", secret, 3000);
+        scheduler.runFor(SECOND);
+        client.sendRequest(
+                new Request.ReadBalances(
+                        1, List.of(new Request.AccountKey(0, AccountUniverse.FUNDED_ACCOUNTS.getFirst()))),
+                replies::add);
+        scheduler.runFor(5 * SECOND);
+        assertThat(replies).as("the replies to a revoked token").noneMatch(Reply.Balances.class::isInstance);
+    }
+
+    @Test
     void rollbackOfArchivedTransfersIsDetected() {
         rollBackDisks(30 * SECOND);
         requireNoAdmission();
@@ -94,6 +127,15 @@ class UndetectedRollbackTest {
 
         var read = new Request.ReadBalances(knownPosition, List.of(new Request.AccountKey(0, 1)));
         assertThatThrownBy(() -> sendRequest(read)).hasMessageContaining("past the log's end");
+    }
+
+    /** Returns the secret of the token whose archived revocation the disks lose. */
+    private String rollBackRevocation() {
+        var created = (Reply.CreatedToken) sendRequest(new Request.CreateToken("payer", TokenRole.TRANSFER, List.of()));
+        rollBackDisks(
+                30 * SECOND,
+                () -> sendRequest(new Request.RevokeToken(created.token().id())));
+        return created.secret();
     }
 
     private Reply sendRequest(Request request) {
