@@ -96,3 +96,5 @@ The product passes all three.
 **A test that failed by chance.** `siblingsTakeTheResultsOfTheReplicaThatAnsweredTheLookups` failed at `3e19a721`, although all replicas agreed. With a probability of 0.2, `FinalAudit`
 also waits until no node reports a problem, and any change to the schedule can alter that draw. The test waits during an archive outage, which the leader rightly reports.
 It now always allows that problem, and no other. This review made that change, so it has had no independent check.
+
+A model that did not write it checked the change to `FinalAudit.waitForAgreement`. Other callers behave as before, and the one test allows only the archive problem that it injects.

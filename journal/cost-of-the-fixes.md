@@ -3,8 +3,9 @@
 Several fixes touch the path of a transfer: the keyed id hash, the account checksums, the check of forwarded outcomes, the heap credits,
 and the sizes of queued buffers. They were timed together against `d98f370`, not one by one, on one 32-core machine.
 
-At 200,000/s of `tight-makers`, `327efd5` is within the earlier build's range of CPU time. [Performance](../docs/performance.md) has
-those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
+At 200,000/s of `tight-makers`, `327efd5` took 862 to 938 s of CPU time against 849 to 926 s. `8d9f263` is within the earlier build's range.
+With deleted history, `1b315c2` has about five times the p99, and 7% more CPU time. That is where random ids now need lookups.
+[Performance](../docs/performance.md) has those figures. At that rate a cost for each transfer can hide in the nodes' fixed costs.
 
 A closed loop of `clearing` (`--rate max`, 20 s, 1 million accounts) gave no usable comparison. The rate followed the time that the
 machine waited for its host's processors, and not the build:

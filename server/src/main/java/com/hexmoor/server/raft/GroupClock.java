@@ -225,12 +225,27 @@ final class GroupClock {
             upperBounds[clockCount++] = Math.max(clock.getUpperOffset(nowMillis), clock.lowerOffset);
         }
         for (WitnessClock clock : witnesses.getClocks()) {
-            lowerBounds[clockCount] = clock.getLowerOffset(nowMillis);
-            upperBounds[clockCount++] = clock.getUpperOffset(nowMillis);
+            long lowerOffset = clock.getLowerOffset(nowMillis);
+            long upperOffset = clock.getUpperOffset(nowMillis);
+            // A witness that agrees with no sequencer is no evidence against the median.
+            boolean agrees = isNearAnySequencer(lowerOffset, upperOffset);
+            lowerBounds[clockCount] = agrees ? lowerOffset : groupOffset;
+            upperBounds[clockCount++] = agrees ? upperOffset : groupOffset;
         }
         Arrays.sort(lowerBounds, 0, clockCount);
         Arrays.sort(upperBounds, 0, clockCount);
         return clockCount;
+    }
+
+    /** The first elements of lowerBounds and upperBounds must be the sequencers'. */
+    private boolean isNearAnySequencer(long lowerOffset, long upperOffset) {
+        for (int index = 0; index < sortedOffsets.length; index++) {
+            if (lowerOffset <= upperBounds[index] + MIN_DISPUTE_MILLIS
+                    && upperOffset >= lowerBounds[index] - MIN_DISPUTE_MILLIS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

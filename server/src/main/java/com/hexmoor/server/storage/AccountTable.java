@@ -181,7 +181,7 @@ public final class AccountTable extends Padded {
                 .orElseThrow();
     }
 
-    /** Sizes an empty table for expectedCount accounts, so that loading them rebuilds few segments. */
+    /** Sizes an empty table's directory for expectedCount accounts. Segments start small, because chosen numbers can leave most empty. */
     public void reserveCapacity(int expectedCount) {
         if (accountCount != 0) {
             throw new IllegalStateException("the table already has accountCount=" + accountCount);
@@ -191,10 +191,7 @@ public final class AccountTable extends Padded {
         }
         for (long index = 0; index < 1 << directoryDepth; index++) {
             long hash = index << 1 << (63 - directoryDepth);
-            installSegment(
-                    hash,
-                    new AccountSegment(
-                            placement, directoryDepth, false, chooseSlotCount(hash, expectedCount >>> directoryDepth)));
+            installSegment(hash, new AccountSegment(placement, directoryDepth, false, MIN_SLOT_COUNT));
         }
     }
 

@@ -107,6 +107,26 @@ class SequencerClockTest {
         checkBatchTime();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+    void ignoresWitnessesThatAgreeWithNoSequencer(long offsetMillis) {
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, offsetMillis / 2);
+        group.getMachine(firstFollower).setClockOffsetMillis(offsetMillis);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTime();
+    }
+
+    @Test
+    @ExpectedFailure("to be between")
+    void ignoresOneWrongSequencerThatTheWitnessesAgreeWith() {
+        setClockOffsets(node -> node.role() != Role.SEQUENCER, DAY_MILLIS);
+        group.getMachine(firstFollower).setClockOffsetMillis(DAY_MILLIS);
+        group.scheduler.runFor(SECOND);
+
+        checkBatchTime();
+    }
+
     @Test
     void followsJumpOfFiveOfTheNineClocks() {
         setClockOffsets(node -> node.role() == Role.RELAY, DAY_MILLIS);

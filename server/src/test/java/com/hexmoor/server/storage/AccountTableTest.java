@@ -139,6 +139,15 @@ class AccountTableTest {
     }
 
     @Test
+    void reservedCapacityTakesNoSlotsUntilAccountsArrive() {
+        var table = new AccountTable(HASHER);
+
+        table.reserveCapacity(1_000_000);
+
+        assertThat(table.getMaxSegmentSlotCount()).isLessThan(100);
+    }
+
+    @Test
     void hashDependsOnEveryField() {
         long[][] variants = {{1, 5, 7, 0}, {2, 5, 7, 0}, {1, 6, 7, 0}, {1, 5, 8, 0}, {1, 5, 7, 1}, {1, 5, 7, 2}};
         var hashes = new ArrayList<Long>();
