@@ -103,27 +103,37 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
+| [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
+| [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
+| [captures-halted-a-full-ledger](captures-halted-a-full-ledger.md) | With a ledger lost, captures halted another whose accounts filled their heap |
 | [chain-continued-across-a-gap](chain-continued-across-a-gap.md) | A relay continued a chain across a gap |
 | [changed-archive-url](changed-archive-url.md) | `cluster start` created no directory in another archive |
 | [changed-checks](changed-checks.md) | Review of the changed checks |
 | [client-call-completion](client-call-completion.md) | Java calls threw, never completed or overran their timeout |
 | [client-name-resolution](client-name-resolution.md) | A silent name server stopped the Java client |
 | [client-stall-detection](client-stall-detection.md) | The Java client stayed on a gateway that could not serve it |
+| [clock-source-jump](clock-source-jump.md) | A jump of the leader's clock source moved batch time |
+| [clock-witnesses](clock-witnesses.md) | Two wrong clocks, or one with a sequencer down, moved batch time |
+| [close-during-conflict-lookup](close-during-conflict-lookup.md) | Closing the client could leave a conflict without a result |
+| [closed-leads](closed-leads.md) | Closed leads |
 | [colliding-account-numbers](colliding-account-numbers.md) | Colliding account numbers stalled a node |
 | [colliding-ids](colliding-ids.md) | A member could stop a ledger with ids of one hash |
+| [colliding-relay-chains](colliding-relay-chains.md) | Colliding account numbers stalled every relay |
 | [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
 | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
-| [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | A copy of a diverged replica outvoted the correct ones |
+| [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |
 | [corrected-leader-clock](corrected-leader-clock.md) | A leader with a corrected clock followed a follower's drift |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
 | [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
+| [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
+| [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
 | [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |
 | [diverged-replica-answers](diverged-replica-answers.md) | A diverged replica answered wrongly until hashes were compared |
 | [drifting-clock](drifting-clock.md) | One drifting clock moved batch time |
@@ -138,6 +148,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [failed-read-as-missing-segment](failed-read-as-missing-segment.md) | A peer's failed read counted as a missing segment |
 | [failed-reads-and-stats](failed-reads-and-stats.md) | A failed read stopped the node, and a failed stat meant "absent" |
 | [fatal-error-with-blocked-output](fatal-error-with-blocked-output.md) | Blocked output kept a failed node running |
+| [file-of-another-kind](file-of-another-kind.md) | A file with the content of another kind stopped the node |
 | [files-of-another-ledger](files-of-another-ledger.md) | A replica accepted another ledger's files |
 | [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |
 | [finished-move-state](finished-move-state.md) | A finished move left a wrong status and the source's files |
@@ -149,21 +160,35 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
 | [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
-| [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default (open) |
+| [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
+| [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
+| [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
+| [import-title-date](import-title-date.md) | A title with a date was refused as an account row |
 | [import-unclosed-quote](import-unclosed-quote.md) | An import dropped the rows after an unclosed quote |
+| [incomplete-handshake-memory](incomplete-handshake-memory.md) | Incomplete TLS handshakes exhausted a small heap |
+| [incomplete-line-memory](incomplete-line-memory.md) | Idle connections without a token exhausted a gateway's memory |
 | [interrupted-restore](interrupted-restore.md) | An interrupted restore could not be repeated, and some paths failed |
+| [isolated-gateway-token-verdict](isolated-gateway-token-verdict.md) | An isolated gateway vouched for a revoked token |
+| [isolated-survivor](isolated-survivor.md) | A sequencer that survived in a partition skipped the rollback check |
 | [journal-without-its-outcomes](journal-without-its-outcomes.md) | A journal without its last outcomes passed as intact |
 | [jumped-follower-clock](jumped-follower-clock.md) | The leader adopted a follower's clock jump |
 | [large-snapshot-files](large-snapshot-files.md) | An id run above 5 GB stopped its replica |
+| [largest-heap-set-the-credit](largest-heap-set-the-credit.md) | One replica's large heap let waiting work halt the other two |
+| [late-backup-warning](late-backup-warning.md) | A backup could be two minutes old without a warning |
 | [leader-without-archive](leader-without-archive.md) | A leader without an archive stopped the backup unnoticed |
+| [ledger-added-to-a-full-node](ledger-added-to-a-full-node.md) | `ledger add` accepted a node whose accounts filled its heap |
 | [log-page-heap](log-page-heap.md) | Log pages exhausted a gateway's heap |
 | [log-pages-on-a-small-heap](log-pages-on-a-small-heap.md) | A log page held one old repeat on a tiny heap |
 | [log-repair-from-lagging-peer](log-repair-from-lagging-peer.md) | A log segment counted as repaired by a copy that ended before the damage |
 | [log-repair-header](log-repair-header.md) | A repaired log segment had no header |
+| [lookup-backlog-starved-a-client](lookup-backlog-starved-a-client.md) | Mandatory lookups starved a client whose frames exceeded its queue |
 | [lookup-stale-principal](lookup-stale-principal.md) | A lookup denied a transfer that the client had seen |
 | [loose-bounds](loose-bounds.md) | Checks that pass under every outcome waited for a lost ledger |
+| [lost-ledger-on-shared-nodes](lost-ledger-on-shared-nodes.md) | A lost ledger made a restarted sequencer halt the others |
+| [lost-newer-generation-marker](lost-newer-generation-marker.md) | A lost marker deleted a rebuilt replica's files |
+| [lost-segment-blocks-restore](lost-segment-blocks-restore.md) | One lost segment made every restore fail |
 | [migration-beside-empty-log](migration-beside-empty-log.md) | An empty log made replicas delete their old history |
 | [migration-disk-space](migration-disk-space.md) | The migration filled the disk |
 | [migration-of-repeated-rejection](migration-of-repeated-rejection.md) | The migration from 1.0.0 refused a late retry of a rejected transfer |
@@ -173,39 +198,55 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [move-to-unready-target](move-to-unready-target.md) | A move retired its source for a target that could not serve |
 | [move-without-archive](move-without-archive.md) | A node without an archive accepted a partial snapshot |
 | [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
+| [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
 | [open-leads](open-leads.md) | Open leads |
 | [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
-| [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needs every ledger |
+| [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needed every ledger |
 | [pipelined-connection-reset](pipelined-connection-reset.md) | Closing a pipelined HTTP connection destroyed its last response |
+| [prefetched-log-pages](prefetched-log-pages.md) | Prefetched log pages expired on a slow link |
+| [probe-missed-the-old-archive](probe-missed-the-old-archive.md) | A retry stopped a restored cluster's reads while its old archive was unreachable |
 | [provisional-archive-deletion](provisional-archive-deletion.md) | Deleting a provisional archive lost history |
 | [provisional-archive-hid-outage](provisional-archive-hid-outage.md) | A provisional archive hid an outage |
 | [query-queues](query-queues.md) | Lookups and totals were neither shared nor bounded |
 | [ready-without-needed-segment](ready-without-needed-segment.md) | A restarted sequencer was ready without a needed segment |
 | [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
+| [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
 | [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
 | [restore-after-ledger-add](restore-after-ledger-add.md) | No ledger could be restored just after `ledger add` |
 | [restore-at-an-old-position](restore-at-an-old-position.md) | A restore succeeded at an old position |
+| [restore-by-another-user](restore-by-another-user.md) | A cluster that root had restored made no backup |
 | [restore-copies-damage](restore-copies-damage.md) | `restore` copied damaged objects |
+| [restore-of-a-misplaced-object](restore-of-a-misplaced-object.md) | `restore` executed another ledger's segment |
+| [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
+| [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |
 | [revoked-chunk-identity](revoked-chunk-identity.md) | A refused chunk could replace the chunk that was resent for it |
+| [revoked-connection-slots](revoked-connection-slots.md) | A revoked token kept its principal's HTTP connection slots |
 | [revoked-token-status](revoked-token-status.md) | A revoked token read status and state hashes |
+| [rollback-without-archive-url](rollback-without-archive-url.md) | A leader without `archive_url` admitted on a rolled-back log |
 | [rolled-back-cluster](rolled-back-cluster.md) | A rolled-back cluster paid twice while its archive was unreachable |
 | [rolled-back-revocation](rolled-back-revocation.md) | A rollback of all disks undid an archived revocation |
+| [rolled-back-segment-balance](rolled-back-segment-balance.md) | A rolled-back segment gave a wrong balance |
 | [s3-credential-failure](s3-credential-failure.md) | A failure of the S3 credentials stopped every replica |
 | [s3-prefix-policy](s3-prefix-policy.md) | Credentials for one prefix could not finish a restore |
+| [scattered-witness-clocks](scattered-witness-clocks.md) | Wrong clocks that agreed with no sequencer moved batch time |
 | [scoped-export](scoped-export.md) | An export failed with a token whose scope omits a ledger |
 | [scoped-import](scoped-import.md) | A row outside the scope left an import partly applied |
 | [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
+| [shared-id-filter](shared-id-filter.md) | One principal's random ids made another's checks cold (partly open) |
+| [short-lingering-close](short-lingering-close.md) | The lingering close ended before a slow client had its response |
 | [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
+| [skewed-accounts-at-restart](skewed-accounts-at-restart.md) | Skewed account numbers exhausted the heap at each restart |
 | [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
+| [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
 | [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
@@ -213,23 +254,38 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stale-id-summary](stale-id-summary.md) | A stale id summary made retries pay twice |
 | [stale-ledger-list](stale-ledger-list.md) | An added ledger was reported as unknown |
 | [stale-log-segment](stale-log-segment.md) | A stale log segment published entries that never committed |
+| [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
+| [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
+| [state-of-an-earlier-leader](state-of-an-earlier-leader.md) | A restore during the upgrade could miss a revocation |
+| [status-from-an-isolated-gateway](status-from-an-isolated-gateway.md) | `status` reported the view of an isolated gateway |
+| [stopped-copy-blocked-openings](stopped-copy-blocked-openings.md) | A copy that had stopped executing made gateways refuse openings |
 | [stopped-deletions](stopped-deletions.md) | A replica stopped deleting archived files |
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
 | [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
+| [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
+| [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
 | [uncommitted-layout](uncommitted-layout.md) | An edited cluster.toml could make every replica delete its data |
+| [unfinished-lines-memory](unfinished-lines-memory.md) | `submit` kept every line after an unfinished one |
+| [unknown-ledger-refusal-memory](unknown-ledger-refusal-memory.md) | Refusals for unknown ledgers reserved no memory |
 | [unmounted-archive](unmounted-archive.md) | An unmounted archive counted as an empty one |
 | [unnoticed-archive-outage](unnoticed-archive-outage.md) | A ledger without sealed unordered ids never noticed an archive outage |
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
+| [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |
+| [unrepeated-segment-request](unrepeated-segment-request.md) | A sequencer took a peer's empty answer for final |
 | [unsynced-generation-marker](unsynced-generation-marker.md) | A crash and a later power loss made a replica rebuild |
+| [unverified-migration](unverified-migration.md) | The migration executed any valid records of format version 1 |
 | [upgraded-local-archive](upgraded-local-archive.md) | A local cluster of 1.0.0 admitted nothing after its upgrade |
 | [upload-timeout](upload-timeout.md) | An upload's timeout closed a segment |
+| [utf-16-unpaired-surrogate](utf-16-unpaired-surrogate.md) | `submit` joins two UTF-16 lines after half a surrogate pair |
 | [verify-passed-a-diverged-replica](verify-passed-a-diverged-replica.md) | Under load, verify passed a diverged replica |
+| [version-2-history-metadata](version-2-history-metadata.md) | Another ledger's base or catalog of format version 2 passed at a common boundary |
 | [wait-probes-on-independent-accounts](wait-probes-on-independent-accounts.md) | Wait probes refused funded, independent transfers |
 | [waiting-balance-reads](waiting-balance-reads.md) | Waiting balance reads exhausted the heap |
 | [waiting-legs-multiplied](waiting-legs-multiplied.md) | Checkpoints multiplied the heap of waiting transfers |
 | [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |
+| [waiting-work-past-the-probe](waiting-work-past-the-probe.md) | Waiting work that passed its limits still paused a healthy node |
 | [warnings-without-an-alert](warnings-without-an-alert.md) | Warnings about the backup had no alert |
