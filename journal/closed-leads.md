@@ -4,6 +4,7 @@ Suspected bugs that a test or a closer reading ruled out.
 
 | Where | Lead | Evidence |
 |---|---|---|
+| `OutcomeConflicts` | Restarts during a conflict leave a tie, because the votes are in memory. | The conflict recurs after a start. With each replica and relay restarted during one, only the diverged replica rebuilds (`DivergedReplicaTest.restartsDuringAnOutcomeConflictLeaveNoTie`). |
 | `DependencyGraph` | Each publication with a new chain can rescan the stalled backlog. | It does, once for all of its new chains, and that is no hang: with 100,000 waiting transfers, 900 such publications took about 2 ms each on a busy machine. |
 | The previous release's `restore` | It does not carry `hash_secret`. | An id index keeps its own key. After that command restored an archive that both releases had written, 2,400 of 2,400 retries returned their first result on this release, and `verify` passed. |
 | `Membership` | A node starts from an older stored layout after the upgrade. | It does, and adopts a peer's before it handles that peer's messages (`MembershipTest.nodeWithAnOlderStoredLayoutGetsThatOfItsFileBeforeAnyMessage`). By reading, it deletes no replica until two sequencers have answered. |

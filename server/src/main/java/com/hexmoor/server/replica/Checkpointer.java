@@ -127,7 +127,7 @@ final class Checkpointer {
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
-        if (attempt == null && store.isDamaged()) {
+        if (attempt == null && (store.isDamaged() || idIndex.needsCheckpoint())) {
             attempt = new Attempt();
         } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount

@@ -252,6 +252,34 @@ class DivergedReplicaTest {
     }
 
     @Test
+    void fetchedFxOutcomeDoesNotOutvoteACorrectReplica() {
+        executeOnDivergedReplica(FX_OVERDRAFT);
+        healthy.getLast().start(NodeFactory::createNode);
+        cluster.runFor(30);
+        healthy.getFirst().start(NodeFactory::createNode);
+        requireOnlyDivergedRebuilds();
+    }
+
+    @Test
+    void restartsDuringAnOutcomeConflictLeaveNoTie() {
+        executeOnDivergedReplica(OVERDRAFT);
+        for (SimulatedMachine machine : healthy) {
+            machine.start(NodeFactory::createNode);
+            cluster.runFor(5);
+            assertThat(cluster.findEvents(machine, "outcome_conflict")).isNotEmpty();
+            machine.crash();
+            cluster.restartMachine(diverged, _ -> {});
+        }
+        cluster.context
+                .findMachines(node -> node.role() == Role.RELAY)
+                .forEach(relay -> cluster.restartMachine(relay, _ -> {}));
+        assertThat(hasRebuilt(diverged)).isFalse();
+        healthy.forEach(machine -> machine.start(NodeFactory::createNode));
+        requireOnlyDivergedRebuilds();
+        requireCorrectBalances();
+    }
+
+    @Test
     void confirmedCopyOutvotesItsSourceAfterALaterDivergence() {
         healthy.getFirst().crash();
         cluster.restartWithEmptyDisk(healthy.getLast());

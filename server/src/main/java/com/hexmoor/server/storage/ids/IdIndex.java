@@ -83,6 +83,10 @@ public final class IdIndex {
     private IdView view;
     /** Null unless runs of format version 2 are being verified. */
     private @Nullable Version2RunVerifier verifier;
+
+    /** Whether a start from the newest manifest would verify the runs of format version 2. */
+    private boolean manifestNeedsVerification;
+
     /** The parts of the checkpoint in progress that have not completed. */
     private int checkpointPartCount;
 
@@ -157,7 +161,8 @@ public final class IdIndex {
         view = new IdView(tiers, partitions);
         scrubber = new IdArchiveScrubber(runtime, directory, archive, sealedFiles, partitions.getSealedPosition());
         List<IdRun> unverifiedRuns = tiers.listUnverifiedRuns();
-        if (!unverifiedRuns.isEmpty()) {
+        manifestNeedsVerification = !unverifiedRuns.isEmpty();
+        if (manifestNeedsVerification) {
             verifier = new Version2RunVerifier(
                     runtime, records, directory.version2Hash::hashKey, limits, unverifiedRuns, this::onRunsVerified);
         }
@@ -297,6 +302,7 @@ public final class IdIndex {
         };
         buffers.flushAll(() -> {
             tiers.encode(manifest);
+            manifestNeedsVerification = tiers.hasRunsWithoutFileId();
             sealedFiles.encode(manifest, partitions.getSealedPosition());
             partitions.encode(manifest, onPartCompleted);
             updateView();
@@ -397,6 +403,11 @@ public final class IdIndex {
     /** Returns whether runs of format version 2 are being compared with the history, and cannot yet prove an id absent. */
     public boolean isVerifying() {
         return verifier != null;
+    }
+
+    /** Returns whether all runs of format version 2 are rewritten, and no manifest records that yet. */
+    public boolean needsCheckpoint() {
+        return manifestNeedsVerification && verifier == null && !tiers.hasRunsWithoutFileId();
     }
 
     /** Returns whether the filter still exceeds the budget of {@link #setMemoryBytes}. */

@@ -67,13 +67,17 @@ final class IdTiers {
         cold.openRuns(manifest.coldRuns, directory);
         version2Hot.openRuns(manifest.version2HotRuns, directory);
         version2Cold.openRuns(manifest.version2ColdRuns, directory);
-        hasUnverifiedRuns = streamVersion2Runs().anyMatch(run -> !run.layout().hasFileId());
+        hasUnverifiedRuns = hasRunsWithoutFileId();
         onChanged();
     }
 
     /** Returns the runs for {@link Version2RunVerifier}. They are not merged until {@link #markVerified}. */
     List<IdRun> listUnverifiedRuns() {
         return hasUnverifiedRuns ? streamVersion2Runs().toList() : List.of();
+    }
+
+    boolean hasRunsWithoutFileId() {
+        return streamVersion2Runs().anyMatch(run -> !run.layout().hasFileId());
     }
 
     void markVerified() {

@@ -1,0 +1,74 @@
+package com.hexmoor.testing.simulation;
+
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** An idle cluster starts from format version 2 while its archive lacks the segments that its id runs refer to. */
+class IdVerificationTest {
+    private static final String PROMISE = "no replica is verifying its ids";
+
+    private final SimulationContext context;
+    private final Map<String, byte[]> objects;
+    private final Map<String, byte[]> removedSegments = new TreeMap<>();
+
+    IdVerificationTest() throws IOException {
+        context = new FormatFixture(
+                        Path.of(System.getProperty("hexmoor.checkout"), "testing/src/test/fixtures/format-v2"))
+                .loadCluster();
+        objects = context.getCluster().getArchive().getObjects();
+        // The simulated wall clock must pass the time of the fixture's last batch.
+        context.getScheduler().runFor(60 * SECOND);
+        removeSegments();
+        context.getCluster().getMachines().forEach(machine -> machine.start(NodeFactory::createNode));
+        context.getScheduler().runFor(20 * SECOND);
+        assertThat(listVerificationProblems()).isNotEmpty();
+    }
+
+    @Test
+    void idleLedgerDoesNotRepeatTheVerificationAfterARestart() {
+        objects.putAll(removedSegments);
+        context.getScheduler().runFor(60 * SECOND);
+        assertThat(listVerificationProblems()).isEmpty();
+
+        removeSegments();
+        for (SimulatedMachine machine :
+                context.findMachines(node -> !node.ledgers().isEmpty())) {
+            machine.losePower();
+            machine.start(NodeFactory::createNode);
+            context.getScheduler().runFor(5 * SECOND);
+        }
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void verificationEndsAlthoughArchivedSegmentsAreLost() {
+        context.getScheduler().runFor(300 * SECOND);
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
+    private void removeSegments() {
+        for (String key : List.copyOf(objects.keySet())) {
+            if (key.endsWith(".segment")) {
+                removedSegments.put(key, objects.remove(key));
+            }
+        }
+    }
+
+    private List<String> listVerificationProblems() {
+        return context.findMachines(node -> !node.ledgers().isEmpty()).stream()
+                .flatMap(machine -> machine.getStatus().problems().stream())
+                .filter(problem -> problem.contains("is comparing its ids"))
+                .toList();
+    }
+}
