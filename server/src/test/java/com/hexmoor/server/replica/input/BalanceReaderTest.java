@@ -8,6 +8,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.engine.EngineHarness;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.simulation.ComponentHarness;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.wire.ResultStream;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -108,6 +109,56 @@ class BalanceReaderTest {
         reader.doWork();
 
         assertThat(listAnsweredItems()).hasSize(6000).startsWith(firstAccount + 94_000);
+    }
+
+    @Test
+    @ExpectedFailure("expected: 23048000L")
+    void readsOfAccountsWithWaitingChecksKeepTheOperationEstimate() {
+        executeDependentDebits(1000);
+        long expectedBytes = estimateOperationBytes();
+
+        readAccounts(POSITION + 1000, 1, 1000);
+        assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
+
+        // These reads evict the first 1,000.
+        readAccounts(POSITION + 1000, 10_001, 10_000);
+        assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    @ExpectedFailure("expected: 21120000L")
+    void repeatedReadsKeepTheOperationEstimate() {
+        long expectedBytes = estimateOperationBytes();
+        readAccounts(POSITION, 10_001, 10_000);
+        readAccounts(POSITION, 1, 1000);
+        readAccounts(POSITION, 1, 1000);
+
+        assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
+        commitTransfers();
+        assertThat(estimateOperationBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("expected: 168000L")
+    void checkBehindAWaitingReadIsChargedForTheQueue() {
+        readAccounts(POSITION, 1, 1000);
+        executeDependentDebits(1000);
+
+        assertThat(reader.estimateWaitingBytes()).isEqualTo(1000L * QueuePool.ENTRY_BYTES);
+    }
+
+    private long estimateOperationBytes() {
+        return harness.engine.estimateUndecidedBytes() - reader.estimateWaitingBytes();
+    }
+
+    /** Debits accounts 1 to payerCount by an amount that needs their undecided credits. */
+    private void executeDependentDebits(int payerCount) {
+        harness.executeSlice(LongStream.rangeClosed(1, payerCount)
+                .mapToObj(payer -> new Operation()
+                        .resetTransfer(0, PAYEE_COUNT + payer)
+                        .addLeg(0, payer, -PAYEE_COUNT - 1)
+                        .addLeg(0, 0, PAYEE_COUNT + 1))
+                .toList());
     }
 
     private void stallOtherLedger(int waitingReadCount) {
