@@ -31,6 +31,7 @@ class KnownIssuesTest {
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
     private static final long NEW_ACCOUNT = 4_000_000;
     private static final String READ_PROMISE = "a read equals serial execution";
+    private static final String STATEMENT_PROMISE = "an account without waiting transfers has a statement";
     private static final String COMMIT_PROMISE = "a valid transfer commits";
 
     private final StartedCluster cluster = new StartedCluster(Map.of());
@@ -118,6 +119,31 @@ class KnownIssuesTest {
     @Test
     void pastTimeIsResolvedWhileAnotherLedgerHasOneReplica() {
         checkPastTime(2);
+    }
+
+    @Test
+    @ExpectedFailure(STATEMENT_PROMISE)
+    void statementOfAnUninvolvedAccountIsReadWhileATransferWaits() {
+        submitWaitingCredit(PAYER, 0);
+        requirePayeeStatement();
+    }
+
+    @Test
+    void statementIsReadWhileAnotherLedgerIsLost() {
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::pause);
+        scheduler.runFor(100 * MILLISECOND);
+        requirePayeeStatement();
+    }
+
+    /** Reads the statement of PAYEE in USD, which the transfer of submitWaitingCredit does not name. */
+    private void requirePayeeStatement() {
+        var request = new Request.ReadStatement(Request.LATEST, 0, PAYEE, 0, Long.MAX_VALUE, "", 10);
+        var replies = new ArrayList<Reply>();
+        cluster.workload.getAdmin().sendRequestWithRetries(request, replies::add);
+        assertThat(scheduler.runUntil(() -> !replies.isEmpty(), 30 * SECOND))
+                .as(STATEMENT_PROMISE)
+                .isTrue();
+        assertThat(replies).singleElement().isInstanceOf(Reply.Statement.class);
     }
 
     private void checkFaultIsReported(Consumer<SimulatedMachine> fault) {

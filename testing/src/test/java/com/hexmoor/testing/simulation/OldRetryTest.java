@@ -9,6 +9,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
@@ -20,6 +21,7 @@ import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,7 @@ class OldRetryTest {
     private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
     private static final String FRESH_PROMISE = "a fresh transfer commits during an outage";
+    private static final String RESULT_PROMISE = "a reused id is not refused while the archive is available";
     private static final String RATE_PROMISE = "retries finish at the rate that the audit requires";
 
     private final StartedCluster cluster = new StartedCluster(Map.of(
@@ -224,6 +227,22 @@ class OldRetryTest {
         assertThat(calls.getFirst().getLastResult().duplicate()).isTrue();
     }
 
+    @Test
+    @ExpectedFailure(RESULT_PROMISE)
+    void overtakenConflictGetsItsResult() {
+        assertThat(submitArchivedIdOnce(2, true).code()).isEqualTo(ResultCode.ID_CONFLICT);
+    }
+
+    @Test
+    void conflictWithoutALaterTransferGetsItsResult() {
+        assertThat(submitArchivedIdOnce(2, false).code()).isEqualTo(ResultCode.ID_CONFLICT);
+    }
+
+    @Test
+    void overtakenDuplicateGetsItsResult() {
+        assertThat(submitArchivedIdOnce(1, true).duplicate()).isTrue();
+    }
+
     /** The sequencers are paused so that the outage starts between the lookups and the execution. */
     @Test
     void siblingsTakeTheResultsOfTheReplicaThatAnsweredTheLookups() {
@@ -315,6 +334,26 @@ class OldRetryTest {
                 .as(FRESH_PROMISE)
                 .isTrue();
         assertThat(fresh.getLastResult().isCommitted()).isTrue();
+    }
+
+    /** Returns the first result of an archived id that is sent with amount. The original's amount is 1. */
+    private Result submitArchivedIdOnce(long amount, boolean hasLaterTransfer) {
+        fillArchive(false);
+        archive.setCallNanos(30 * MILLISECOND);
+        var results = new ArrayList<Result>();
+        var items = new ArrayList<Connection.Item>();
+        items.add(new Connection.Item(createTransfer(100, amount), results::add));
+        if (hasLaterTransfer) {
+            items.add(new Connection.Item(createTransfer(lastNumber + 2, 1), _ -> {}));
+        }
+        int gatewayIndex = cluster.getMachine("gateway-0").getConfig().index();
+        new FrameConnection(cluster.context, gatewayIndex, ClusterGenerator.ADMIN_TOKEN).submitItems(items, 10_000);
+
+        // A search may be refused after 1 s.
+        assertThat(scheduler.runUntil(() -> !results.isEmpty(), 900 * MILLISECOND))
+                .isTrue();
+        assertThat(results.getFirst().code()).as(RESULT_PROMISE).isNotEqualTo(ResultCode.OVERLOADED);
+        return results.getFirst();
     }
 
     /** Submits operation behind the retry of an archived id, on a connection whose ids are all looked up. */
