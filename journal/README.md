@@ -108,6 +108,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
+| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id is refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
 | [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
@@ -162,6 +163,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
 | [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
 | [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
+| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments keep the verification of old id runs from ending |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
@@ -214,6 +216,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
 | [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
+| [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
 | [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
@@ -257,6 +260,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
 | [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
 | [state-of-an-earlier-leader](state-of-an-earlier-leader.md) | A restore during the upgrade could miss a revocation |
+| [statement-waits-for-lost-ledger](statement-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocks the statements of uninvolved accounts |
 | [status-from-an-isolated-gateway](status-from-an-isolated-gateway.md) | `status` reported the view of an isolated gateway |
 | [stopped-copy-blocked-openings](stopped-copy-blocked-openings.md) | A copy that had stopped executing made gateways refuse openings |
 | [stopped-deletions](stopped-deletions.md) | A replica stopped deleting archived files |
@@ -285,6 +289,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [wait-probes-on-independent-accounts](wait-probes-on-independent-accounts.md) | Wait probes refused funded, independent transfers |
 | [waiting-balance-reads](waiting-balance-reads.md) | Waiting balance reads exhausted the heap |
 | [waiting-legs-multiplied](waiting-legs-multiplied.md) | Checkpoints multiplied the heap of waiting transfers |
+| [waiting-reads-hide-backlog](waiting-reads-hide-backlog.md) | Waiting balance reads hide the backlog |
 | [waiting-retries-lower-bound](waiting-retries-lower-bound.md) | A test of waiting retries in which none had to wait |
 | [waiting-work-admission](waiting-work-admission.md) | A lost ledger halted a third one |
 | [waiting-work-past-the-probe](waiting-work-past-the-probe.md) | Waiting work that passed its limits still paused a healthy node |

@@ -8,7 +8,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | A [replica of another log](history-of-another-log.md), after every other node is rolled back | It may skip dropped log segments if it has no local record, or if the previous release started the next segment and the positions are equal. |
-| Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. Restarts during an outcome conflict may leave a tie. |
+| Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
 | Segment receipts | An unconfirmed copy can confirm one, so an altered segment might become the archived copy. |
 | `PreviousStoreCopier` | It skips an object that the new store has, even if an interrupted copy truncated it. While it is pending, damage in the new store is not reported. |
 | `LedgerBackup.copySnapshot` | It skips a snapshot exactly at the restored position, so a lost segment may cost more data than necessary. |
@@ -29,7 +29,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
 | `RetryLookups` | Seen once: a gateway that is cut off from one ledger's replicas refuses its fresh random ids, and the Java client may stay on it. Round trips above 100 ms may refuse all of them. A gateway without intervals admits an unanswered id during an archive outage. |
 | `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes may keep heap charges from being released. |
-| Verification of version 2 id runs | One lost archived segment may keep it from finishing on every replica. After a restore, it may read the old archive before the replica is ready. |
+| Verification of version 2 id runs | A replica is ready before the rewrite is checkpointed, so a restart in between repeats it. After a restore, it may read the old archive before the replica is ready. |
 | Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
 | `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
