@@ -14,8 +14,11 @@ end of its history. A sibling whose local records differ there sends nothing, an
 the position and time of the ledger's last batch before its next segment. The position alone would miss a new log with as many operations of the ledger. The times are in a no-op after each snapshot, because the
 previous release cannot read a longer snapshot. Refusing the log after a sibling's contradiction was not built: it needs a running sibling, and would stop a correct replica whose sibling is the wrong one.
 
-**Limits.** In a segment that the previous release started, only the positions are compared. A replica with no local record is not compared.
+**Third fix.** A replica whose last record ended a segment that it had deleted named no record, and skipped the new log's operations. It now takes that record's time from the catalog.
+
+**Limits.** Only the positions are compared in a segment that the previous release started, and for such a replica that has also lost its catalog: no local file has the time. Both need the
+rollback of every other node, [undetected by the archive](rolled-back-cluster.md).
 
 **Cost.** One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
 
-**Tests.** The three in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.
+**Tests.** Those in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.

@@ -19,7 +19,12 @@ uploader's configuration, not from the log, so an edited `cluster.toml` could ha
 the version of the log's own layout, which no file can change, and a sequencer's first read includes the newest object of `cluster/states/`. A halted leader finishes no move, since
 that would raise its version. This costs one field, which earlier releases ignore, and up to two reads at a start.
 
-**Still open; no fix was tried.** A rollback that loses a single token change is undetected if the leader also adds a new `admin_token_hash`, which raises the table's version. The halted cluster's gateways
-still answer reads by the old table. The expected failures are `rollbackOfARevocationIsDetectedWithANewAdminTokenHash` and `haltedClusterRefusesATokenWhoseRevocationItLost`.
+**Third fix.** A leader with a new `admin_token_hash` created its token at the election, which raised the table's version and hid the loss of one change. That entry and the
+gateways' commands now wait for the check. Comparing the version at the election instead was rejected: a follower may archive this leader's own changes.
 
-**Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, `rollbackOfAnArchivedLayoutChangeIsDetected`, `rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected`.
+The halted cluster's gateways also answered `min_position` reads by the old table. A sequencer now renews no token lease while the archive has a later table, or has not answered, and
+it refuses metrics and status to a token that the archived table revokes. Gateways keep the old table, so that operators can still read the status. The cost: such reads end for every token then,
+also on current disks while a start of two sequencers waits for the archive.
+
+**Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, `rollbackOfAnArchivedLayoutChangeIsDetected`, `rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected`,
+`rollbackOfARevocationIsDetectedWithANewAdminTokenHash`, and the two whose names end in `RefusesATokenWhoseRevocationItLost`.

@@ -22,7 +22,7 @@ final class SlownessDetector {
 
     /** Must be called after each burst of messages. */
     void doWork(long nowNanos) {
-        if (nowNanos - sequencer.getTokensConfirmedNanos() <= MAX_ROUND_TRIP_NANOS) {
+        if (nowNanos - sequencer.getTokenCheckAnsweredNanos() <= MAX_ROUND_TRIP_NANOS) {
             lastFastNanos = nowNanos;
         }
     }

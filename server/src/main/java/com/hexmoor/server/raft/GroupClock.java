@@ -68,6 +68,7 @@ final class GroupClock {
     /** The value of groupOffset before a gap, to which new samples may return it until gapDeadlineMillis. */
     private long offsetBeforeGap = UNKNOWN_OFFSET;
 
+    private long gapEndMillis;
     private long gapDeadlineMillis;
     private boolean hasProbedSinceGap;
 
@@ -114,7 +115,8 @@ final class GroupClock {
         PeerClock clock = peerClocks[peers.indexOf(peer)];
         clock.upperOffset = epochMillis - requestNanos / 1_000_000;
         clock.probeMillis = getMonotonicMillis();
-        hasProbedSinceGap |= requestNanos / 1_000_000 >= gapDeadlineMillis - GAP_TIMEOUT_MILLIS;
+        discountGap(clock.probeMillis);
+        hasProbedSinceGap |= requestNanos / 1_000_000 >= gapEndMillis;
     }
 
     /** Returns the group's time, or this node's before any sample. A leader has at least the sample of a vote. */
@@ -133,7 +135,7 @@ final class GroupClock {
     boolean isStale() {
         long nowMillis = getMonotonicMillis();
         discountGap(nowMillis);
-        return isBelowOffsetBeforeGap() && (nowMillis < gapDeadlineMillis || !hasProbedSinceGap);
+        return isGapUnresolved(nowMillis);
     }
 
     void onWitnessReply(Link link, long epochMillis) {
@@ -151,8 +153,9 @@ final class GroupClock {
         return toMillis / SLEW_INTERVAL_MILLIS - fromMillis / SLEW_INTERVAL_MILLIS;
     }
 
-    private boolean isBelowOffsetBeforeGap() {
-        return groupOffset < offsetBeforeGap - MIN_JUMP_MILLIS / 2;
+    private boolean isGapUnresolved(long nowMillis) {
+        return groupOffset < offsetBeforeGap - MIN_JUMP_MILLIS / 2
+                && (nowMillis < gapDeadlineMillis || !hasProbedSinceGap);
     }
 
     /**
@@ -165,11 +168,15 @@ final class GroupClock {
         if (gapMillis < MIN_JUMP_MILLIS || groupOffset == UNKNOWN_OFFSET) {
             return;
         }
-        if (nowMillis >= gapDeadlineMillis || !isBelowOffsetBeforeGap()) {
-            hasProbedSinceGap = false;
+        if (isGapUnresolved(nowMillis - gapMillis)) {
+            // Only the time between gaps counts, but a new timeout for each could stop the log for good after a jump.
+            gapDeadlineMillis += gapMillis;
+        } else {
             offsetBeforeGap = groupOffset;
             gapDeadlineMillis = nowMillis + GAP_TIMEOUT_MILLIS;
         }
+        gapEndMillis = nowMillis;
+        hasProbedSinceGap = false;
         groupOffset -= gapMillis;
         for (PeerClock clock : peerClocks) {
             clock.lowerOffset -= clock.lowerOffset == UNKNOWN_OFFSET ? 0 : gapMillis;

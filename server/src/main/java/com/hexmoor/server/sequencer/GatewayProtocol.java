@@ -50,6 +50,9 @@ final class GatewayProtocol {
      */
     static final int CHUNK_REFUSED = 31;
 
+    /** The version in TOKEN_VERSION while the log may have lost a revocation. It confirms no gateway's table. */
+    static final long UNKNOWN_TOKEN_VERSION = Long.MAX_VALUE;
+
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;
 
     private GatewayProtocol() {}

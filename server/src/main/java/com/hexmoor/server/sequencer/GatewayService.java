@@ -27,12 +27,17 @@ final class GatewayService {
     /** A reply that depends on the log through index, and so waits for its commit. */
     private record PendingReply(ByteWriter message, long index) {}
 
+    private record HeldCommand(long requestId, AdminCommand command) {}
+
     private static final class Gateway {
         final Link link;
         final long session;
         final ByteWriter placements = new ByteWriter();
         final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
         final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
+
+        /** Commands wait for the rollback check, because their versions could hide the loss of archived ones. */
+        final ArrayDeque<HeldCommand> commands = new ArrayDeque<>();
 
         @Nullable
         TokenTable sentTokens;
@@ -51,6 +56,7 @@ final class GatewayService {
     private final Raft raft;
     private final SequencerState committedState;
     private final ChunkCache chunkCache;
+    private final RollbackCheck rollbackCheck;
     private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
     private final ByteWriter out = new ByteWriter();
     private @Nullable Proposer proposer;
@@ -59,7 +65,8 @@ final class GatewayService {
     private BitSet refusedLedgers = new BitSet();
     private boolean dropsRefusedLedgers;
 
-    GatewayService(Raft raft, SequencerState committedState, ChunkCache chunkCache) {
+    GatewayService(Raft raft, SequencerState committedState, ChunkCache chunkCache, RollbackCheck rollbackCheck) {
+        this.rollbackCheck = rollbackCheck;
         this.chunkCache = chunkCache;
         this.raft = raft;
         this.committedState = committedState;
@@ -71,6 +78,7 @@ final class GatewayService {
         for (Gateway gateway : gateways.values()) {
             gateway.reads.clear();
             gateway.replies.clear();
+            gateway.commands.clear();
             gateway.placements.clear();
             gateway.sentTokens = null;
             sendLeaderState(gateway);
@@ -112,8 +120,10 @@ final class GatewayService {
             case GatewayProtocol.APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
             case GatewayProtocol.READ_INDEX ->
                 gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
-            case GatewayProtocol.COMMAND ->
-                onCommand(gateway, proposer, message.readVarint(), AdminCommand.decode(message));
+            case GatewayProtocol.COMMAND -> {
+                gateway.commands.add(new HeldCommand(message.readVarint(), AdminCommand.decode(message)));
+                executeCommands(gateway, proposer);
+            }
             default -> throw new MalformedDataException("unknown gateway message type=" + type);
         }
     }
@@ -139,6 +149,7 @@ final class GatewayService {
             return;
         }
         for (Gateway gateway : gateways.values()) {
+            executeCommands(gateway, proposer);
             if (nowNanos >= gateway.nextHeartbeatNanos) {
                 gateway.nextHeartbeatNanos = nowNanos + GatewayProtocol.HEARTBEAT_INTERVAL_NANOS;
                 sendLeaderState(gateway);
@@ -195,6 +206,13 @@ final class GatewayService {
         }
     }
 
+    private void executeCommands(Gateway gateway, Proposer currentProposer) {
+        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost()) {
+            HeldCommand held = gateway.commands.removeFirst();
+            onCommand(gateway, currentProposer, held.requestId, held.command);
+        }
+    }
+
     private static void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
         var reply = new ByteWriter().writeByte(GatewayProtocol.COMMAND_DONE).writeVarint(requestId);
         Reply.Failure refusal = currentProposer.executeCommand(command);
@@ -209,11 +227,12 @@ final class GatewayService {
             return;
         }
         TokenTable tokens = committedState.getTokens();
+        boolean mayLackRevocation = rollbackCheck.mayLackRevocation(committedState);
         out.clear()
                 .writeByte(GatewayProtocol.TOKEN_VERSION)
                 .writeLong(checkNanos)
-                .writeVarint(tokens.getVersion());
-        if (tokens.getVersion() > gatewayVersion) {
+                .writeVarint(mayLackRevocation ? GatewayProtocol.UNKNOWN_TOKEN_VERSION : tokens.getVersion());
+        if (!mayLackRevocation && tokens.getVersion() > gatewayVersion) {
             tokens.encode(out);
         }
         MessageFragments.sendMessage(link, out);

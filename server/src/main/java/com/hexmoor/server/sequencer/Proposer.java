@@ -57,6 +57,7 @@ final class Proposer {
     private long lastBatchNanos;
     private long timeEntryPosition = -1;
     private boolean isLedgerCreationDeferred;
+    private boolean isAdminTokenApplied;
 
     /** Appends the entries that open the term. */
     Proposer(NodeRuntime runtime, Raft raft, SegmentLog log, SequencerState committedState) {
@@ -76,19 +77,38 @@ final class Proposer {
         for (long index = raft.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             state.applyEntry(log.getUnappliedEntry(index), (_, _) -> {});
         }
+        boolean isNewLog = log.getLastIndex() == 0;
         boolean needsLogId = state.getLogId() == 0 && runtime.getArchive() != null;
         appendNoOp(
                 needsLogId ? runtime.getRandom().nextLong(1, Long.MAX_VALUE) : state.getLogId(),
                 raft.wasElectedByTrustedMajority() ? state.getRestartTerm() : term,
                 state.getFixedSettings());
+        if (isNewLog || state.getTokens().getVersion() == 0) {
+            applyAdminTokenHash();
+        }
+        createMissingLedgers();
+    }
+
+    /**
+     * Creates the token of admin_token_hash, unless it has ever existed. A log with token changes must first have passed the
+     * {@link RollbackCheck}, because the table's new version could hide the loss of one.
+     */
+    void applyAdminTokenHash() {
+        if (isAdminTokenApplied) {
+            return;
+        }
+        isAdminTokenApplied = true;
         String adminHash = runtime.getCluster().adminTokenHash();
+        boolean isRecorded = state.getAdminTokenHashes().contains(adminHash);
         TokenCommand initialCommand = state.getTokens().findInitialCommand(adminHash);
-        if (initialCommand != null) {
+        if (initialCommand != null && !(isRecorded && initialCommand instanceof TokenCommand.Create)) {
             ByteWriter buffer = LogEntry.createBuffer(256);
             initialCommand.encode(buffer);
             appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
         }
-        createMissingLedgers();
+        if (!isRecorded && state.getFixedSettings() != null) {
+            appendNoOp(state.getLogId(), state.getRestartTerm(), state.getFixedSettings());
+        }
     }
 
     long getTerm() {
@@ -283,10 +303,15 @@ final class Proposer {
     }
 
     private void appendNoOp(long logId, long restartTerm, @Nullable FixedSettings settings) {
+        String adminHash = runtime.getCluster().adminTokenHash();
+        var hashes = new ArrayList<>(state.getAdminTokenHashes());
+        if (!hashes.contains(adminHash) && state.getTokens().findByHash(adminHash) != null) {
+            hashes.add(adminHash);
+        }
         appendEntry(
                 SequencerState.NO_OP_ENTRY,
                 state.getPosition(),
-                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, settings));
+                state.encodeNoOp(LogEntry.createBuffer(256), logId, restartTerm, settings, hashes));
     }
 
     private void appendPendingBatch() {
@@ -325,7 +350,11 @@ final class Proposer {
             state.applyEntry(raft.append(LogEntry.SEGMENT_START, state.getPosition(), snapshot), (_, _) -> {});
             if (type != SequencerState.NO_OP_ENTRY) {
                 ByteWriter noOp = state.encodeNoOp(
-                        LogEntry.createBuffer(256), state.getLogId(), state.getRestartTerm(), state.getFixedSettings());
+                        LogEntry.createBuffer(256),
+                        state.getLogId(),
+                        state.getRestartTerm(),
+                        state.getFixedSettings(),
+                        state.getAdminTokenHashes());
                 state.applyEntry(raft.append(SequencerState.NO_OP_ENTRY, state.getPosition(), noOp), (_, _) -> {});
             }
         }

@@ -2,6 +2,7 @@ package com.hexmoor.server.sequencer;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.raft.SegmentLog;
@@ -12,10 +13,12 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.MessageType;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,7 @@ final class RollbackCheck {
     private volatile long archivedPosition;
     private volatile long archivedLeaderPosition;
     private final Map<Long, CommandVersions> archivedVersionsByLogId = new ConcurrentHashMap<>();
+    private final Map<Long, TokenTable> archivedTokensByLogId = new ConcurrentHashMap<>();
 
     // An archivedLeaderPosition above both of these is from no earlier leader of this log, nor from this one.
     private volatile long positionAtElection;
@@ -154,11 +158,20 @@ final class RollbackCheck {
         return archived.tokenVersion > logged.tokenVersion || archived.layoutVersion > logged.layoutVersion;
     }
 
-    private boolean hasNewerArchivedTokens() {
-        return logEndState != null
+    /** Returns whether the archive may have a revocation that state lacks. */
+    boolean mayLackRevocation(SequencerState state) {
+        return isAwaitingArchive() || hasNewerArchivedTokens(state);
+    }
+
+    /** Returns the newest table of logId that this sequencer has read from the archive. */
+    TokenTable getArchivedTokens(long logId) {
+        return archivedTokensByLogId.getOrDefault(logId, TokenTable.EMPTY);
+    }
+
+    private boolean hasNewerArchivedTokens(@Nullable SequencerState state) {
+        return state != null
                 && hasNewerArchivedCommands(
-                        logEndState.getLogId(),
-                        new CommandVersions(logEndState.getTokens().getVersion(), Long.MAX_VALUE));
+                        state.getLogId(), new CommandVersions(state.getTokens().getVersion(), Long.MAX_VALUE));
     }
 
     private boolean isArchivedPositionAhead() {
@@ -207,6 +220,10 @@ final class RollbackCheck {
                 ? Stream.ofNullable(head.leaderState).toList()
                 : head.readNewestStates(store);
         for (ArchivedState state : states) {
+            archivedTokensByLogId.merge(
+                    state.logId(),
+                    state.tokens(),
+                    BinaryOperator.maxBy(Comparator.comparingLong(TokenTable::getVersion)));
             archivedVersionsByLogId.merge(
                     state.logId(),
                     new CommandVersions(state.tokens().getVersion(), state.loggedLayoutVersion()),
@@ -285,7 +302,7 @@ final class RollbackCheck {
             String conflict = isArchivedPositionAhead()
                     ? "The archive reaches position " + archivedPosition + ", but the log ended at "
                             + positionAtElection
-                    : "The archive has " + (hasNewerArchivedTokens() ? "token" : "layout")
+                    : "The archive has " + (hasNewerArchivedTokens(logEndState) ? "token" : "layout")
                             + " changes that the log lacks";
             problems.add(
                     conflict

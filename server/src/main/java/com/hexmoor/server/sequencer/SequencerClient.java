@@ -129,6 +129,11 @@ public final class SequencerClient {
         return tokens.getConfirmedNanos();
     }
 
+    /** Returns the send time of the latest check of the token table that a sequencer has answered in any way. */
+    public long getTokenCheckAnsweredNanos() {
+        return tokens.getAnsweredNanos();
+    }
+
     /** Queues a copy of the records as the next chunk, empties chunkTokens, and returns the sequence number. */
     public long appendChunk(ChunkTokens chunkTokens, byte[] records, int offset, int length) {
         return chunks.appendChunk(

@@ -3,7 +3,6 @@ package com.hexmoor.server.sequencer;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
-import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.chunks.ChunkCache;
 import com.hexmoor.server.chunks.CompactSender;
 import com.hexmoor.server.chunks.MessageAssembler;
@@ -27,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencer role: orders the gateways' chunks through Raft, and serves the committed log to relays and replicas. */
@@ -72,14 +72,14 @@ public final class SequencerNode implements Node {
         compactSender = new CompactSender(runtime, chunkCache);
         assembler = new MessageAssembler(runtime, chunkCache, this::routeMessage);
         raft = new Raft(runtime, log, this::applyEntry, this::sendAppend);
-        gateways = new GatewayService(raft, committedState, chunkCache);
+        rollbackCheck = new RollbackCheck(runtime, log);
+        gateways = new GatewayService(raft, committedState, chunkCache, rollbackCheck);
         batchFeed = new BatchFeed(runtime, raft, log, committedState, compactSender);
         cutoffs = new LogCutoffs(
                 new CommittedBatches(raft, log, committedState, runtime.createBackgroundQueue("cutoff-read")));
         slices = new SliceService(runtime, raft, log, committedState);
         retention = new LogRetention(runtime, raft, log);
         roundTrips = new RoundTripMonitor(runtime);
-        rollbackCheck = new RollbackCheck(runtime, log);
         archiver = new StateArchiver(runtime, rollbackCheck);
         runtime.registerMetric("hexmoor_sequencer_position", "The committed position.", committedState::getPosition);
     }
@@ -156,8 +156,9 @@ public final class SequencerNode implements Node {
         }
         long deadlineNanos = proposer == null ? Long.MAX_VALUE : appendBatches(proposer, nowNanos);
         if (proposer != null && raft.hasCommittedInTerm() && !raft.isTransferring()) {
-            // A new layout version would hide the loss of an archived one.
+            // A new token or layout version would hide the loss of an archived one.
             if (!mayLogBeLost()) {
+                proposer.applyAdminTokenHash();
                 retention.checkMoves(proposer.getSummary(), nowNanos, proposer::finishMove);
             }
             archiver.uploadState(committedState, appliedIndex, nowNanos);
@@ -192,8 +193,9 @@ public final class SequencerNode implements Node {
 
     @Override
     public boolean isTokenRevoked(String hash) {
-        Token token = committedState.getTokens().findByHash(hash);
-        return token != null && token.revoked();
+        return Stream.of(committedState.getTokens(), rollbackCheck.getArchivedTokens(committedState.getLogId()))
+                .map(tokens -> tokens.findByHash(hash))
+                .anyMatch(token -> token != null && token.revoked());
     }
 
     @Override

@@ -13,6 +13,8 @@ import com.hexmoor.server.wire.Batch;
 import com.hexmoor.server.wire.LogCursor;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine. Every node keeps it at its commit index, and a leader also at its last index. */
@@ -49,6 +51,7 @@ final class SequencerState {
     private long[] lastBatchTimes = {};
 
     private @Nullable FixedSettings fixedSettings;
+    private List<String> adminTokenHashes = List.of();
 
     /** Returns the state before the first entry of a log that continues after position. */
     static SequencerState createRestored(long position, long timeMillis, int ledgerCount, TokenTable tokens) {
@@ -86,6 +89,11 @@ final class SequencerState {
     @Nullable
     FixedSettings getFixedSettings() {
         return fixedSettings;
+    }
+
+    /** Returns each admin_token_hash that has had a token, which the table may have evicted since its revocation. */
+    List<String> getAdminTokenHashes() {
+        return adminTokenHashes;
     }
 
     LogSummary getSummary() {
@@ -144,12 +152,18 @@ final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
-     * and any fixed settings. The snapshot has only the first, because the previous release cannot read a longer one.
+     * and any fixed settings followed by hashes, the new {@link #getAdminTokenHashes}. The snapshot has only the first, because
+     * the previous release cannot read a longer one.
      */
-    ByteWriter encodeNoOp(ByteWriter out, long newLogId, long newRestartTerm, @Nullable FixedSettings settings) {
+    ByteWriter encodeNoOp(
+            ByteWriter out, long newLogId, long newRestartTerm, @Nullable FixedSettings settings, List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
         Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
-        return settings == null ? out : settings.encode(out);
+        if (settings != null) {
+            settings.encode(out).writeVarint(hashes.size());
+            hashes.forEach(out::writeString);
+        }
+        return out;
     }
 
     /** Returns the time of the last batch of ledger before entry, or 0 if entry does not record it. */
@@ -166,6 +180,7 @@ final class SequencerState {
         copy.restoreSnapshot(new ByteReader(encodeSnapshot(new ByteWriter()).toByteArray()));
         copy.lastBatchTimes = lastBatchTimes.clone();
         copy.fixedSettings = fixedSettings;
+        copy.adminTokenHashes = adminTokenHashes;
         copy.restartTerm = restartTerm;
         copy.lastIndex = lastIndex;
         return copy;
@@ -179,6 +194,10 @@ final class SequencerState {
             Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
         }
         fixedSettings = in.hasRemaining() ? FixedSettings.decode(in) : fixedSettings;
+        if (in.hasRemaining()) {
+            adminTokenHashes =
+                    Stream.generate(in::readString).limit(in.readCount()).toList();
+        }
     }
 
     private void restoreSnapshot(ByteReader in) {

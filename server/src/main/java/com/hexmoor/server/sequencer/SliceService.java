@@ -140,8 +140,7 @@ final class SliceService {
                     noOpIndex,
                     1,
                     entries -> SequencerState.readLastBatchTime(entries.getFirst(), scan.ledger),
-                    lastTime ->
-                            finishStep(scan, lastTime.map(millis -> millis == 0 || millis == scan.tip.timeMillis())));
+                    lastTime -> finishStep(scan, lastTime.map(scan.tip::matchesTime)));
         }
     }
 

@@ -21,6 +21,7 @@ final class TokenCache {
     private final Consumer<TokenTable> onChanged;
     private @Nullable TokenTable table;
     private long confirmedNanos = NEVER_CONFIRMED;
+    private long answeredNanos = NEVER_CONFIRMED;
     private long nextCheckNanos;
     private long leaderVersion;
 
@@ -31,6 +32,10 @@ final class TokenCache {
     @Nullable
     TokenTable getTable() {
         return table;
+    }
+
+    long getAnsweredNanos() {
+        return answeredNanos;
     }
 
     long getConfirmedNanos() {
@@ -55,6 +60,7 @@ final class TokenCache {
     void onTokenVersion(ByteReader message) {
         long checkNanos = message.readLong();
         long version = message.readVarint();
+        answeredNanos = Math.max(answeredNanos, checkNanos);
         if (version > getVersion() && message.hasRemaining()) {
             setTable(TokenTable.decode(message));
         }

@@ -319,6 +319,34 @@ class SequencerClockTest {
         checkBatchTime();
     }
 
+    /** The replies to the leader's messages between the pauses wait in its sockets during the second. */
+    @ParameterizedTest
+    @ValueSource(longs = {300, 499, 600})
+    void twoPausesWithoutASampleBetweenThemDoNotHoldTheTimeBack(long secondPauseMillis) {
+        group.scheduler.runFor(SECOND);
+        List<SimulatedMachine> followers = List.of(group.getMachine(firstFollower), group.getMachine(secondFollower));
+        group.getMachine(leader).pause();
+        followers.forEach(SimulatedMachine::pause);
+        group.scheduler.runFor(SECOND);
+        group.getMachine(leader).resume();
+        group.scheduler.runFor(SECOND / 100_000);
+        group.getMachine(leader).pause();
+        group.scheduler.runFor(SECOND / 200);
+        followers.forEach(SimulatedMachine::resume);
+        group.scheduler.runFor(SECOND / 200);
+        followers.forEach(SimulatedMachine::pause);
+        group.scheduler.runFor((secondPauseMillis - 10) * (SECOND / 1000));
+        group.getMachine(leader).resume();
+        followers.forEach(follower -> group.scheduler.schedule(SECOND / 100, follower::resume));
+        // The witnesses answer as late as the followers.
+        for (SimulatedMachine witness : findMachines(node -> node.role() == Role.RELAY || node.role() == Role.LEDGER)) {
+            witness.pause();
+            group.scheduler.schedule(SECOND / 100, witness::resume);
+        }
+
+        checkBatchTime();
+    }
+
     private void checkBatchTimeAfterClockSourceJump(long jumpMillis) {
         group.scheduler.runFor(SECOND);
         group.getMachine(leader).getRunningProcess().advanceClockSource(jumpMillis * (SECOND / 1000));

@@ -11,6 +11,7 @@ import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
+import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -85,6 +86,31 @@ class SequencerLimitsTest {
         TokenTable table = group.gateways.getFirst().client.getTokenTable();
         assertThat(table.getTokens()).hasSize(TokenTable.RETAINED_REVOCATION_COUNT + 2);
         assertThat(table.findByHash(SequencerGroup.ADMIN_HASH).revoked()).isTrue();
+    }
+
+    @Test
+    void earlierAdminTokenHashDoesNotRecreateItsEvictedToken() {
+        var group = new SequencerGroup(1, Map.of());
+        group.reportDurable(SequencerGroup.USD, 2, 3);
+        group.scheduler.runFor(SECOND);
+        String earlierHash = "e1".repeat(32);
+        restartWithAdminHash(group, earlierHash);
+        restartWithAdminHash(group, SequencerGroup.ADMIN_HASH);
+        SequencerClient client = group.gateways.getFirst().client;
+        assertThat(client.getTokenTable().findValidToken(earlierHash).id()).isEqualTo(2);
+        for (long id = 2; client.getTokenTable().findByHash(earlierHash) != null; id++) {
+            var revocation = new TokenCommand.Revoke(id);
+            var creation = new TokenCommand.Create("hash" + id, "reader", TokenRole.READ, Scope.UNRESTRICTED);
+            group.runOnGateway(0, _ -> {
+                client.changeTokens(1, revocation, _ -> {});
+                client.changeTokens(1, creation, _ -> {});
+            });
+            group.waitUntil("the token exists", () -> client.getTokenTable().findByHash(creation.hash()) != null);
+        }
+
+        restartWithAdminHash(group, earlierHash);
+
+        assertThat(client.getTokenTable().findValidToken(earlierHash)).isNull();
     }
 
     @Test
@@ -174,6 +200,17 @@ class SequencerLimitsTest {
             TokenTable table = group.gateways.getFirst().client.getTokenTable();
             return table != null && table.getRevocationCount() == rotationCount;
         });
+    }
+
+    private static void restartWithAdminHash(SequencerGroup group, String hash) {
+        IntStream.range(0, 3).mapToObj(group::getMachine).forEach(machine -> {
+            ClusterConfig config = machine.getFileConfig();
+            machine.crash();
+            machine.setFileConfig(new ClusterConfig(config.clusterId(), config.layout(), hash, config.settings()));
+        });
+        IntStream.range(0, 3).forEach(group::start);
+        group.waitUntilReady();
+        group.scheduler.runFor(SECOND);
     }
 
     /** Replaces the first relay with one that has no position yet. */

@@ -1,5 +1,6 @@
 package com.hexmoor.testing.simulation;
 
+import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
@@ -162,6 +163,33 @@ class ReplicaDamageTest {
         });
     }
 
+    @Test
+    void replicaOfAnotherLogWithoutALocalRecordDoesNotSkipDroppedOperations() {
+        var cluster = new DamageCluster(Map.of(
+                "snapshot_min_lag_bytes", "100000000",
+                "archive_url", "file:/archive",
+                "archive_interval_millis", "500",
+                "history_local_bytes", "1"));
+        SimulatedMachine machine = cluster.replicas.getFirst();
+        for (int count = 0;
+                machine.getDisk().listPaths().stream().noneMatch(path -> path.endsWith(".marks"));
+                count++) {
+            assertThat(count).as("the transfers until a segment is full").isLessThan(1000);
+            cluster.submitTransfers("USD", 1);
+            cluster.runFor(2);
+        }
+        cluster.waitUntil("the only segment is deleted", () -> countSegments(machine) == 0);
+        var archive = cluster.context.getCluster().getArchive();
+        archive.setFailureProbability(1);
+        cluster.context.getScheduler().schedule(8 * SECOND, () -> archive.setFailureProbability(0));
+
+        requireOtherLogRefused(cluster, "EUR", _ -> {
+            cluster.commitTransfers("USD", 10);
+            cluster.commitTransfers("EUR", 1000);
+            cluster.replicas.forEach(SimulatedMachine::crash);
+        });
+    }
+
     private static void requireOtherLogRefused(String oldLedger, String newLedger, int logSegmentBytes) {
         requireOtherLogRefused(oldLedger, logSegmentBytes, cluster -> cluster.commitTransfers(newLedger, 1000));
     }
@@ -171,6 +199,11 @@ class ReplicaDamageTest {
             String oldLedger, int logSegmentBytes, Consumer<DamageCluster> continueLog) {
         var cluster = new DamageCluster(
                 Map.of("snapshot_min_lag_bytes", "100000000", "log_segment_bytes", Integer.toString(logSegmentBytes)));
+        requireOtherLogRefused(cluster, oldLedger, continueLog);
+    }
+
+    private static void requireOtherLogRefused(
+            DamageCluster cluster, String oldLedger, Consumer<DamageCluster> continueLog) {
         SimulatedMachine machine = cluster.replicas.getFirst();
         List<SimulatedMachine> others = cluster.context.findMachines(
                 node -> node.index() != machine.getConfig().index());

@@ -70,7 +70,6 @@ class UndetectedRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void rollbackOfARevocationIsDetectedWithANewAdminTokenHash() {
         rollBackRevocation();
         for (SimulatedMachine machine : machines) {
@@ -85,11 +84,25 @@ class UndetectedRollbackTest {
     }
 
     @Test
-    @ExpectedFailure("the replies to a revoked token")
     void haltedClusterRefusesATokenWhoseRevocationItLost() {
         String secret = rollBackRevocation();
         requireNoAdmission();
 
+        requireNoBalances(secret);
+        assertThat(nextLeader.getRunningProcess().getNode().isTokenRevoked(TokenSecrets.hashSecret(secret)))
+                .isTrue();
+    }
+
+    @Test
+    void clusterThatAwaitsItsArchiveRefusesATokenWhoseRevocationItLost() {
+        String secret = rollBackRevocation();
+        cluster.context.getCluster().getArchive().setFailureProbability(1);
+        requireNoAdmission();
+
+        requireNoBalances(secret);
+    }
+
+    private void requireNoBalances(String secret) {
         var replies = new ArrayList<Reply>();
         var client = new SimulatedClient(cluster.context, "payer", secret, 3000);
         scheduler.runFor(SECOND);

@@ -8,18 +8,35 @@ import com.hexmoor.protocol.codec.ByteWriter;
  * sibling seldom has a mark at a replica's cursor, so this is how it checks that both have executed the same log.
  */
 public record HistoryTip(long position, long timeMillis, long endPosition) {
-    /** The tip of a history that has no local record, which every history continues. */
+    /** The tip of a history that has no record, which every history continues. */
     public static final HistoryTip NONE = new HistoryTip(0, 0, 0);
+
+    private static final long UNKNOWN_TIME = 0;
 
     public static HistoryTip readTip(History history) {
         long position = Math.max(
                 history.tail.blocks.getLastPosition(), history.tail.getWritten().writtenPosition());
-        if (position <= history.getLocalPosition()) {
-            return NONE;
+        return position == 0
+                ? NONE
+                : new HistoryTip(position, readTime(history, position), Math.max(position, history.getEndPosition()));
+    }
+
+    /** If the last record is only in the archive, its time is in the catalog, unless that cache is lost. */
+    private static long readTime(History history, long position) {
+        SegmentPrefix deleted = history.store.deleted;
+        if (position <= deleted.lastPosition()) {
+            SegmentRange entry = history.store.catalog.findRange(deleted.segmentCount() - 1);
+            SegmentRange range = entry == null ? history.store.catalog.findHint(deleted.segmentCount() - 1) : entry;
+            return range != null && range.lastPosition() == position ? range.lastTimeMillis() : UNKNOWN_TIME;
         }
         var record = new HistoryRecord();
         history.read(position, record);
-        return new HistoryTip(position, record.timeMillis, Math.max(position, history.getEndPosition()));
+        return record.timeMillis;
+    }
+
+    /** Returns whether the last record may be from a batch of batchTimeMillis, which is 0 if it is unknown. */
+    public boolean matchesTime(long batchTimeMillis) {
+        return timeMillis == UNKNOWN_TIME || batchTimeMillis == UNKNOWN_TIME || timeMillis == batchTimeMillis;
     }
 
     /** Returns false if the local records of scanner do not cover the tip. It moves the cursor, and blocks. */
@@ -29,7 +46,7 @@ public record HistoryTip(long position, long timeMillis, long endPosition) {
         }
         return !scanner.seekPosition(position)
                 || scanner.record.position != position
-                || scanner.record.timeMillis != timeMillis
+                || !matchesTime(scanner.record.timeMillis)
                 || (scanner.next() && scanner.record.position <= endPosition);
     }
 
