@@ -341,7 +341,8 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         } else if (stalls.isStalled(nowNanos, calls)
                 && nowNanos - resendDeadlineNanos >= 0
                 // While a ledger is lost every gateway seems stalled, and a long query would restart without end.
-                && !calls.hasRestartedQuery()) {
+                && !calls.hasRestartedQuery()
+                && canResendCalls()) {
             connector.abandonGateway("it completes no operation");
         }
     }

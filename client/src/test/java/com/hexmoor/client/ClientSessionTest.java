@@ -304,6 +304,23 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void waitingOperationFailsNoTokenCommand() {
+        timeoutMillis = 60_000;
+        FakeGateways.Link first = connect(2, true);
+        submit(1);
+        advanceTime(2900, true);
+        CompletableFuture<Reply> creation = sendRequest(new Request.CreateToken("member", TokenRole.READ, List.of()));
+
+        advanceTime(200, true);
+
+        assertThat(creation).isNotDone();
+        first.sendReply(first.requests.size() - 1, new Reply.Failure(ErrorCode.FORBIDDEN, "forbidden"));
+        advanceTime(100, true);
+        assertThat(creation).isDone();
+        assertThat(first.isClosed).isTrue();
+    }
+
+    @Test
     void slowFrameCausesOneMoveAndIsNotSilence() {
         timeoutMillis = 60_000;
         connect(2, true);

@@ -14,9 +14,13 @@ import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.SequencerClient;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Keeps the clients' connections, authenticates them, and passes on the frames of the authenticated ones. */
@@ -38,6 +42,7 @@ final class ClientConnections {
     private final ActivePrincipals activePrincipals;
     private final Long2ObjectHashMap<PrincipalUsage> usageByPrincipal = new Long2ObjectHashMap<>();
     private final Map<Link, ClientConnection> connections = new LinkedHashMap<>();
+    private final Set<ClientConnection> holdingConnections = new LinkedHashSet<>();
     private List<String> endpoints;
     private long heldBytes;
 
@@ -206,6 +211,11 @@ final class ClientConnections {
             }
         }
         connection.heldFrames.forEach(frame -> handleFrame(connection, frame));
+        releaseHeldFrames(connection);
+    }
+
+    private void releaseHeldFrames(ClientConnection connection) {
+        holdingConnections.remove(connection);
         connection.heldFrames.clear();
         heldBytes -= connection.heldBytes;
         connection.heldBytes = 0;
@@ -213,13 +223,17 @@ final class ClientConnections {
 
     private void holdFrame(ClientConnection connection, ByteReader frame) {
         int byteCount = frame.getArray().length + HELD_FRAME_OVERHEAD_BYTES;
-        if (heldBytes + byteCount > settings.maxBufferedBytes()) {
-            String message = "input that awaits authentication exceeds " + settings.maxBufferedBytes() + " bytes";
-            output.endConnection(connection, ErrorCode.OVERLOADED, message);
-            return;
-        }
+        holdingConnections.add(connection);
         connection.heldFrames.add(frame);
         connection.heldBytes += byteCount;
         heldBytes += byteCount;
+        if (heldBytes > settings.maxBufferedBytes()) {
+            // The largest holds at least byteCount, so ending it restores the limit.
+            ClientConnection largest =
+                    Collections.max(holdingConnections, Comparator.comparingLong(holder -> holder.heldBytes));
+            String message = "input that awaits authentication exceeds " + settings.maxBufferedBytes() + " bytes";
+            output.endConnection(largest, ErrorCode.OVERLOADED, message);
+            releaseHeldFrames(largest);
+        }
     }
 }

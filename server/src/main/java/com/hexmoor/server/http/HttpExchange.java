@@ -34,6 +34,9 @@ public final class HttpExchange {
     /** A slower upload continues, but no longer delays the next one. */
     private static final int MIN_UPLOAD_BYTES_PER_MILLI = 4000;
 
+    /** Without a principal, only metrics and status are large enough to reserve memory, and they need a valid token. */
+    private static final String MONITORING_OWNER = "monitoring responses";
+
     /** Fails a request with a status that no result code has. */
     static final class RefusalException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -65,7 +68,7 @@ public final class HttpExchange {
         this.request = request;
         this.resources = resources;
         this.onBodyRequested = onBodyRequested;
-        reservation = resources.budget.createReservation(ConnectionTable.ANONYMOUS);
+        reservation = resources.budget.createReservation(MONITORING_OWNER);
     }
 
     public HttpRequest getRequest() {

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.FrameLimits;
 import com.hexmoor.protocol.frame.FrameType;
 import com.hexmoor.protocol.frame.Hello;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
@@ -48,6 +51,35 @@ class ClientLimitsTest {
         client.waitUntil(() -> !client.link.isOpen());
         assertThat(idle.submitOperation(createTransfer(1, USD, 1, 2, 1)).outcome())
                 .isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void inputWithAnInvalidTokenDoesNotDisplaceThatOfANewToken() {
+        GatewayFixture fixture = GatewayFixture.startWithScriptedRelays(Map.of("gateway_max_buffered_bytes", "100000"));
+        fixture.findMachines(Role.SEQUENCER)
+                .forEach(machine -> fixture.cluster
+                        .getNetwork()
+                        .block(
+                                machine.getConfig().index(),
+                                fixture.getGateway(1).getSelf().index()));
+        String secret = fixture.createToken("member", TokenRole.TRANSFER).secret();
+        FrameClient invalid = fixture.connectClient(1, "invalid");
+        for (int index = 0; index < 1200; index++) {
+            invalid.sendFrame(out -> out.writeByte(FrameType.PING));
+        }
+        fixture.runForMillis(20);
+        assertThat(invalid.goodbye).isNull();
+
+        FrameClient member = fixture.connectClient(1, secret);
+        for (int index = 0; index < 500; index++) {
+            member.sendFrame(out -> out.writeByte(FrameType.PING));
+        }
+        fixture.runForMillis(20);
+        fixture.cluster.getNetwork().heal();
+
+        assertThat(member.goodbye).isNull();
+        assertThat(invalid.waitForGoodbye().code()).isEqualTo(ErrorCode.OVERLOADED);
+        member.waitUntil(() -> member.pongCount == 500);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.net.BufferBudget;
+import com.hexmoor.server.process.net.ConnectionTable;
 import com.hexmoor.server.runtime.ClientContention;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -75,6 +76,18 @@ class HttpConnectionTest {
         sendText("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + "1\r\nx\r\n".repeat(5000) + "0\r\n\r\n");
 
         assertThat(readResponses()).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
+    void unauthenticatedFramesLeaveMemoryForMonitoringResponses() {
+        assertThat(budget.createReservation(ConnectionTable.ANONYMOUS).tryResize(BUDGET_BYTES / 2))
+                .isTrue();
+        sendText("GET /metrics HTTP/1.1\r\n\r\n");
+
+        exchanges.getFirst().setResponseBytes(BUDGET_BYTES / 4);
+
+        assertThat(budget.createReservation("other").tryResize(BUDGET_BYTES / 2))
+                .isFalse();
     }
 
     @Test

@@ -45,6 +45,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     private final Set<Path> durableDirectories = new HashSet<>();
     private final Path root;
+    private final Path markerFile;
     private final FileChannel marker;
     private final FileStore store;
     private final Consumer<Throwable> onFatalError;
@@ -56,7 +57,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
         this.onFatalError = onFatalError;
         createDirectories(this.root);
         int storedVersion = checkOwner(clusterId, nodeId);
-        Path markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
+        markerFile = this.root.resolve("hexmoor.v" + FORMAT_VERSION + "." + clusterId + "." + nodeId + ".lock");
         Path migratedMarker = this.root.resolve("hexmoor.v" + storedVersion + "." + clusterId + "." + nodeId + ".lock");
         boolean isMigrated = storedVersion != FORMAT_VERSION;
         marker = isMigrated
@@ -75,6 +76,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     public DiskFile open(String path) {
         Path file = root.resolve(path);
         return runAction("open", file, () -> {
+            requireMarker();
             createDirectories(Objects.requireNonNull(file.getParent()));
             FileChannel channel = FileChannel.open(
                     file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -108,6 +110,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     public void link(String source, String target) {
         Path file = root.resolve(target);
         runAction("link", file, () -> {
+            requireMarker();
             createDirectories(Objects.requireNonNull(file.getParent()));
             return Files.createLink(file, root.resolve(source));
         });
@@ -133,7 +136,10 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     @Override
     public long getFreeBytes() {
-        return runAction("read the free space of", root, store::getUsableSpace);
+        return runAction("read the free space of", root, () -> {
+            requireMarker();
+            return store.getUsableSpace();
+        });
     }
 
     @Override
@@ -167,6 +173,24 @@ public final class DataDirectory implements Disk, AutoCloseable {
         return markers.isEmpty()
                 ? FORMAT_VERSION
                 : Integer.parseInt(markers.getFirst().group(1));
+    }
+
+    /**
+     * Stops the node if its marker is deleted, because its lock is gone and its open files may be unlinked too. The marker
+     * is created again, so that the next start recovers from the remaining files instead of refusing them.
+     */
+    private void requireMarker() throws IOException {
+        if (readAttributes(markerFile).isEmpty()) {
+            var failure = new IOException("the marker " + markerFile + " was deleted while the node was running");
+            try {
+                Files.write(markerFile, new byte[0]);
+                forceDirectory(root);
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+            onFatalError.accept(failure);
+            throw failure;
+        }
     }
 
     private void acquireLock() throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import jdk.jfr.Recording;
@@ -35,6 +36,26 @@ class DataDirectoryTest {
         return new DataDirectory(root.resolve("data"), clusterId, nodeId, failure -> {
             throw new AssertionError(failure);
         });
+    }
+
+    @Test
+    void deletedMarkerIsFatalAndTheNextStartAcceptsTheDirectory(@TempDir Path dataDirectory) throws IOException {
+        var clusterId = new UUID(0, 1);
+        List<Throwable> failures = new ArrayList<>();
+        try (var running = new DataDirectory(dataDirectory, clusterId, "ledger-0", failures::add)) {
+            running.open("remaining").close();
+            Path markerFile = dataDirectory.resolve(
+                    "hexmoor.v" + DataDirectory.FORMAT_VERSION + "." + clusterId + ".ledger-0.lock");
+            Files.delete(markerFile);
+            assertThatThrownBy(() -> running.open("new")).hasStackTraceContaining("was deleted");
+            Files.delete(markerFile);
+            assertThatThrownBy(running::getFreeBytes).hasStackTraceContaining("was deleted");
+        }
+
+        try (var restarted = new DataDirectory(dataDirectory, clusterId, "ledger-0", failures::add)) {
+            assertThat(restarted.list("")).containsExactly("remaining");
+        }
+        assertThat(failures).hasSize(2);
     }
 
     @Test

@@ -1,0 +1,13 @@
+# A replica that repaired an emptied data directory could not restart
+
+**Found by** a model's independent test of the disks, on real processes.
+
+**Symptom.** After `rm -rf DATA/*` under a running replica, it rebuilt and was ready. Every later start exited 1, because the directory had files and no marker. An idle replica stayed ready with no file.
+
+**Cause.** Only the start looked at the marker, while `open` and `link` created any missing directory.
+
+**Fix.** Both check the marker, and so does the periodic check of free space. A node without it creates it again and stops, and its next start recovers from what is left. Only stopping was rejected by reasoning: after a partial deletion, the start would still refuse the directory.
+
+**Cost.** One `stat` for each opened file. Deleting only the marker now stops the node once.
+
+**Test.** `DataDirectoryTest.deletedMarkerIsFatalAndTheNextStartAcceptsTheDirectory`.
