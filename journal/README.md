@@ -107,8 +107,9 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
+| [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that is altered with valid checksums is never repaired (open) |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
-| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id is refused instead of getting `id_conflict` |
+| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
 | [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
@@ -135,6 +136,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
+| [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |
 | [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |
 | [diverged-replica-answers](diverged-replica-answers.md) | A diverged replica answered wrongly until hashes were compared |
 | [drifting-clock](drifting-clock.md) | One drifting clock moved batch time |
@@ -157,13 +159,15 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [full-log-index](full-log-index.md) | A full log index stopped every ledger |
 | [gateway-drain](gateway-drain.md) | SIGTERM cut off a gateway's responses |
 | [heap-credit-on-an-idle-cluster](heap-credit-on-an-idle-cluster.md) | Heap credits made an idle cluster refuse part of a request |
+| [held-frames-not-shared](held-frames-not-shared.md) | Input with an invalid token displaced that of a new token |
 | [history-of-another-log](history-of-another-log.md) | A replica appended the history of another log |
 | [http-pipelining-memory](http-pipelining-memory.md) | Pipelined HTTP requests exhausted the heap |
 | [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
 | [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
+| [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
 | [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
-| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments keep the verification of old id runs from ending |
+| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
@@ -197,11 +201,13 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [misplaced-catalog-block](misplaced-catalog-block.md) | Another ledger's catalog block gave wrong statements and cut-offs |
 | [misplaced-history-blocks](misplaced-history-blocks.md) | Another segment's summary or block made a statement omit transfers |
 | [misplaced-id-page](misplaced-id-page.md) | A page of another id run made retries commit again |
+| [monitoring-shared-anonymous-memory](monitoring-shared-anonymous-memory.md) | Unauthenticated frames could take the memory of metrics and status |
 | [move-to-unready-target](move-to-unready-target.md) | A move retired its source for a target that could not serve |
 | [move-without-archive](move-without-archive.md) | A node without an archive accepted a partial snapshot |
 | [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
 | [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
 | [open-leads](open-leads.md) | Open leads |
+| [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
 | [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
@@ -215,6 +221,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [ready-without-needed-segment](ready-without-needed-segment.md) | A restarted sequencer was ready without a needed segment |
 | [rebuild-without-a-source](rebuild-without-a-source.md) | Every replica discarded its state at once |
 | [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
+| [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
 | [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
@@ -249,6 +256,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
+| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skips a snapshot that ends at the restored position |
 | [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
@@ -257,6 +265,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stale-id-summary](stale-id-summary.md) | A stale id summary made retries pay twice |
 | [stale-ledger-list](stale-ledger-list.md) | An added ledger was reported as unknown |
 | [stale-log-segment](stale-log-segment.md) | A stale log segment published entries that never committed |
+| [stall-fails-token-command](stall-fails-token-command.md) | A waiting call failed a token command of the same client |
 | [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
 | [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
 | [state-of-an-earlier-leader](state-of-an-earlier-leader.md) | A restore during the upgrade could miss a revocation |
@@ -267,7 +276,9 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
 | [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
+| [truncated-copy-in-a-new-store](truncated-copy-in-a-new-store.md) | A truncated object in a new store passed for a copy |
 | [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
+| [two-leader-pauses](two-leader-pauses.md) | Two pauses of the leader left batch time behind |
 | [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
 | [uncommitted-layout](uncommitted-layout.md) | An edited cluster.toml could make every replica delete its data |
 | [unfinished-lines-memory](unfinished-lines-memory.md) | `submit` kept every line after an unfinished one |
@@ -275,6 +286,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unmounted-archive](unmounted-archive.md) | An unmounted archive counted as an empty one |
 | [unnoticed-archive-outage](unnoticed-archive-outage.md) | A ledger without sealed unordered ids never noticed an archive outage |
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
+| [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
 | [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |

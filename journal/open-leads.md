@@ -13,6 +13,11 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `LedgerBackup.copySnapshot` | It skips a snapshot exactly at the restored position, so a lost segment may cost more data than necessary. |
 | `IdArchiveRefill` | Its two samples can miss files that were confirmed while the archive was briefly provisional. |
 | `ArchivedHistory.recordEndPosition` | A paused replica can overwrite a higher position, and a lost or damaged one reads as 0. `restore` could then miss a lost last tail. |
+| `Proposer.appendCommand` | It flushes pending chunks without the checks for a stale or disputed time, so an expired transfer might commit after a pause. |
+| `GatewayService.onCommand` | A command that is resent to rolled-back sequencers may raise the token version and hide a lost revocation. |
+| The previous store's owner | A store with a missing or different owner may count as fully copied. |
+| `restore` | It may exit 0 at an earlier position if an added ledger's whole prefix is lost, or the last records of a restored cluster that never started. |
+| `LogCommand.copyEntries` | An empty page before `--to`, if a server can return one, would end the export with exit code 0. |
 
 ## Possible crash or hang
 
@@ -21,7 +26,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Heap limits | Without `heap_mebibytes`, `restore --hosts` [cannot know](restore-to-small-heaps.md) whether the accounts fit smaller machines. After a node's ledgers change, its block and id caches keep their limits until a restart. |
 | `HttpConnection` | A POST whose response outgrows its reservation while the principal's share is full is executed, and its connection closed. |
 | HTTP bodies with an unknown ledger | Seen once, on a loaded machine: they delayed another principal's read. They are encoded on the I/O thread. |
-| `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. A balance read that waits for 3 s changes the gateway, which fails a token command in flight. |
+| `ClientSession` | While a restarted query waits, the client does not leave a stalled gateway. |
 | `log export --follow` | It retries a wrong CA or host name without end. |
 | `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
@@ -30,10 +35,15 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
 | `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
-| `DataDirectory` | If it is deleted under a running node, the node recreates it without its marker, and then refuses to restart. |
 | `UnfinishedLines` | A line with the same id and other content counts as a repeat. |
+| A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
+| `AddressBook.reloadIfChanged` | An unreadable `cluster.toml` may stay ignored after `chmod`. |
+| `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |
+| `SnapshotSegment` | A failed `link` may stop the snapshot's source. |
+| `AccountOpener.recordFailure` | After a conflict and then an outage, the error names only the conflict. |
+| `status` | Seen once: it reports problems between zones when a rolling restart first sets `archive_url`. Seen twice: a restored cluster that moved to an empty store still warns about its old archive. |
 
 ## Not tried on real processes
 
-- Faults: a bad sector, a hung disk, and pages that vanish after a failed fsync.
+- Faults: a bad sector, and pages that vanish after a failed fsync.
 - Deployment: systemd, Amazon S3, a real file above 5 GB, and a restore over a slow link.
