@@ -165,9 +165,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
 | [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
-| [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
 | [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
-| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
+| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments keep the verification of old id runs from ending |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
@@ -256,7 +255,6 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
-| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skips a snapshot that ends at the restored position |
 | [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
@@ -276,7 +274,6 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
 | [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
-| [truncated-copy-in-a-new-store](truncated-copy-in-a-new-store.md) | A truncated object in a new store passed for a copy |
 | [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
 | [two-leader-pauses](two-leader-pauses.md) | Two pauses of the leader left batch time behind |
 | [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
