@@ -109,7 +109,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that is altered with valid checksums is never repaired (open) |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
-| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
+| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id is refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
 | [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
@@ -206,7 +206,6 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
 | [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
 | [open-leads](open-leads.md) | Open leads |
-| [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
 | [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
@@ -283,7 +282,6 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unmounted-archive](unmounted-archive.md) | An unmounted archive counted as an empty one |
 | [unnoticed-archive-outage](unnoticed-archive-outage.md) | A ledger without sealed unordered ids never noticed an archive outage |
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
-| [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
 | [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |

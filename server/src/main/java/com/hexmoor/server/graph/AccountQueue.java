@@ -31,10 +31,6 @@ public final class AccountQueue extends Bounds {
 
     int entryCount;
     private int observerCount;
-    /** The observers that are not captures. */
-    private int clientReadCount;
-
-    private boolean hasOnlyClientReads;
     boolean dirty;
 
     @Nullable
@@ -74,11 +70,6 @@ public final class AccountQueue extends Bounds {
 
     public int getObserverCount() {
         return observerCount;
-    }
-
-    /** Returns whether cancelling the clients' balance reads would free the queue. */
-    boolean hasOnlyClientReads() {
-        return hasOnlyClientReads;
     }
 
     public boolean hasUndecidedUpdate() {
@@ -151,15 +142,15 @@ public final class AccountQueue extends Bounds {
         detail.itemId = itemId;
         detail.overdraftLimit = overdraftLimit;
         detail.state = state;
-        changeObserverCount(observer, 1);
         linkEntry(entry);
+        observerCount++;
         pool.markDirty(this);
         return entry.id;
     }
 
     void removeRead(Entry entry) {
-        changeObserverCount(requireNonNull(entry.getDetail().observer), -1);
         entry.getDetail().observer = null;
+        observerCount--;
         resolve(entry, false);
     }
 
@@ -208,7 +199,7 @@ public final class AccountQueue extends Bounds {
         next.delta += entry.delta + applied;
         next.previous = entry.previous;
         entry.previous.next = next;
-        changeEntryCount(-1);
+        entryCount--;
         pool.releaseEntry(entry);
     }
 
@@ -245,24 +236,6 @@ public final class AccountQueue extends Bounds {
         }
         if (tracker != null) {
             tracker.advanceCursor(graph);
-        }
-    }
-
-    /** {@link #changeEntryCount} must follow. */
-    private void changeObserverCount(BalanceObserver observer, int change) {
-        observerCount += change;
-        if (observer.isCapture()) {
-            pool.captureReadCount += change;
-        } else {
-            clientReadCount += change;
-        }
-    }
-
-    private void changeEntryCount(int change) {
-        entryCount += change;
-        if (hasOnlyClientReads != (clientReadCount > 0 && clientReadCount == entryCount)) {
-            hasOnlyClientReads = !hasOnlyClientReads;
-            pool.readQueueCount += hasOnlyClientReads ? 1 : -1;
         }
     }
 
@@ -310,7 +283,7 @@ public final class AccountQueue extends Bounds {
         predecessor.next = entry;
         successor.previous = entry;
         successor.delta = 0;
-        changeEntryCount(1);
+        entryCount++;
     }
 
     private int linkEntry(Entry entry) {

@@ -48,13 +48,8 @@ public final class QueuePool extends Padded {
     @Nullable
     TermsStore terms;
 
-    /** The waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
-    int captureReadCount;
-
-    /** The queues that hold only clients' balance reads. */
-    int readQueueCount;
-
     private final IdAllocator queueIds = new IdAllocator();
+    private int captureReadCount;
     private final IdAllocator entryIds = new IdAllocator();
     private final long[] prefetchAccounts = new long[PendingSums.PREFETCH_RUN];
     private AccountQueue[] queues = {};
@@ -69,8 +64,9 @@ public final class QueuePool extends Padded {
         terms = store;
     }
 
-    public int getReadQueueCount() {
-        return readQueueCount;
+    /** Counts the waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
+    public void changeCaptureReadCount(int change) {
+        captureReadCount += change;
     }
 
     /** Returns the heap of the queues and entries in use, with the spare records that their arrays may hold. */

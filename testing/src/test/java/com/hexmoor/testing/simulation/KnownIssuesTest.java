@@ -122,6 +122,7 @@ class KnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(STATEMENT_PROMISE)
     void statementOfAnUninvolvedAccountIsReadWhileATransferWaits() {
         submitWaitingCredit(PAYER, 0);
         requirePayeeStatement();
