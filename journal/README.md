@@ -109,7 +109,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
 | [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that is altered with valid checksums is never repaired (open) |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
-| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id is refused instead of getting `id_conflict` |
+| [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |
 | [bare-mount-point](bare-mount-point.md) | Commands created an archive on a bare mount point |
 | [build-version](build-version.md) | The build called itself 1.0.0 |
@@ -165,8 +165,9 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [http-refusal-memory](http-refusal-memory.md) | Invalid elements exhausted a gateway's heap |
 | [hung-disk-blocks-queries](hung-disk-blocks-queries.md) | One hung disk stopped a gateway's queries |
 | [hung-log-read](hung-log-read.md) | A sequencer with a hung read kept its relay |
+| [id-files-in-a-provisional-archive](id-files-in-a-provisional-archive.md) | Id files of a briefly provisional archive did not reach its volume |
 | [id-filter-growth](id-filter-growth.md) | The memory check passed only with a local default |
-| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments keep the verification of old id runs from ending |
+| [id-verification-with-lost-segments](id-verification-with-lost-segments.md) | Lost segments kept the verification of old id runs from ending |
 | [import-first-conflict](import-first-conflict.md) | A large import did not report its first conflict |
 | [import-short-rows](import-short-rows.md) | An import accepted rows that had lost fields |
 | [import-split-amount](import-split-amount.md) | An import opened 250 for `250,000` |
@@ -206,6 +207,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [moved-ledger-heap](moved-ledger-heap.md) | A move exhausted its target's heap |
 | [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
 | [open-leads](open-leads.md) | Open leads |
+| [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
 | [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |
@@ -254,6 +256,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
+| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skips a snapshot that ends at the restored position |
 | [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
@@ -273,6 +276,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [submit-overtaken-lines](submit-overtaken-lines.md) | `submit` let later lines overtake one that had timed out |
 | [summaries-fill-the-disk](summaries-fill-the-disk.md) | Statements filled the disks with summaries |
 | [systemd-unit](systemd-unit.md) | The systemd unit made the archive read-only |
+| [truncated-copy-in-a-new-store](truncated-copy-in-a-new-store.md) | A truncated object in a new store passed for a copy |
 | [two-diverged-copies](two-diverged-copies.md) | Two differently diverged copies were never rebuilt |
 | [two-leader-pauses](two-leader-pauses.md) | Two pauses of the leader left batch time behind |
 | [two-step-timeouts](two-step-timeouts.md) | A read of two steps took up to twice its timeout |
@@ -282,6 +286,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unmounted-archive](unmounted-archive.md) | An unmounted archive counted as an empty one |
 | [unnoticed-archive-outage](unnoticed-archive-outage.md) | A ledger without sealed unordered ids never noticed an archive outage |
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
+| [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
 | [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |

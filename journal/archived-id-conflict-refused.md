@@ -1,4 +1,4 @@
-# A reused archived id is refused instead of getting `id_conflict`
+# A reused archived id was refused instead of getting `id_conflict`
 
 **Found by** a model's independent acceptance test.
 
@@ -9,10 +9,11 @@ within as little as 0.08 s. The first resend got `id_conflict`, and no answer wa
 **Cause,** by reading the code. After `RECORD_WAIT_NANOS` (20 ms), a later admissible operation overtakes the lookup. `RetryFilter.tryAnswerOvertaken` can then answer only
 a duplicate, and refuses a conflict.
 
-**Suggested fix.** Sequence or answer the overtaken conflict, which has no effect on balances.
+**Failed attempt.** Replicas reported a certain conflict, and the gateway sequenced the overtaken operation late. The test passed, but 3 of 400 simulations failed their check of a connection's order.
 
-**Tests.** `OldRetryTest.overtakenConflictGetsItsResult` is the expected failure. Its controls are `conflictWithoutALaterTransferGetsItsResult` and `overtakenDuplicateGetsItsResult`.
+**Fix.** Later operations now wait for the record as they do for a search: up to 1 s. They pass after 20 ms only if the archive is known to be stalled, and at once after a lookup has taken 1 s.
+A conflict is refused only then, or under overload.
 
-## Why it stays open
+**Cost.** The operations behind an old retry on its connection wait for that retry's archive read, at the start of an outage for up to 1 s.
 
-No fix was tried, for lack of time.
+**Tests.** `OldRetryTest.overtakenConflictGetsItsResult`. Its controls are `conflictWithoutALaterTransferGetsItsResult` and `overtakenDuplicateGetsItsResult`.

@@ -9,3 +9,5 @@ Suspected bugs that a test or a closer reading ruled out.
 | The previous release's `restore` | It does not carry `hash_secret`. | An id index keeps its own key. After that command restored an archive that both releases had written, 2,400 of 2,400 retries returned their first result on this release, and `verify` passed. |
 | `Membership` | A node starts from an older stored layout after the upgrade. | It does, and adopts a peer's before it handles that peer's messages (`MembershipTest.nodeWithAnOlderStoredLayoutGetsThatOfItsFileBeforeAnyMessage`). By reading, it deletes no replica until two sequencers have answered. |
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release. | The upgrade steps allow no layout change until every node is upgraded. |
+| `hash_secret` | Nodes do not compare it. | An id index keeps its key, a snapshot carries it, and id files are named by their content. With different and changed values, every retry is a duplicate (`HashSecretTest`). A comparison would split a cluster during a rolling change of `admin_token_hash`, its default. |
+| `Proposer` | A leader's pause refuses a time cut-off. | The gateway retries it, and the read succeeds (`StaleClockCutoffTest`). |

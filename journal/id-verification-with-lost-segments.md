@@ -1,4 +1,4 @@
-# Lost segments keep the verification of old id runs from ending
+# Lost segments kept the verification of old id runs from ending
 
 **Found by** a model's reading of the verification, and shown in the simulator with every archived segment of the version 2 fixture removed.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The verification reads the record of every id in the runs, and retries one that is unavailable.
 
-**Test.** `IdVerificationTest.verificationEndsAlthoughArchivedSegmentsAreLost` is expected to fail. The verification ends once the objects are back in the archive.
+**Fix.** From two minutes after its start, the verification skips the records of lost segments, and logs `id_records_lost`. A segment is lost if its file is deleted, a permanent store
+answers that it lacks the object, and no copy from a previous store or a restore's source is pending. An outage is no loss. The skipped entries stay in the runs, so their ids are not fresh.
 
-## Why it stays open
+**Cost and limits.** One more pass over the runs for each window with a lost record. Such entries are only counted and checked for repeated positions, so a [misplaced page](misplaced-id-page.md)
+passes if it has the same entry count and all its differing entries refer to lost records. That takes a damaged disk in addition to a loss outside the fault model.
+A segment that is present but damaged still stops the verification until its object is recovered or removed.
 
-No fix was tried. Skipping the lost records would accept a [misplaced page](misplaced-id-page.md) whose entries all refer to them, and a retry could then pay twice.
-Accepting only pages that have some verified entry might narrow that case.
+**Tests.** In `IdVerificationTest`, `verificationEndsAlthoughArchivedSegmentsAreLost`, `verificationEndsWithEverySecondSegmentLost` and `verificationSkipsNoRecordOfAnUnavailableArchive`.

@@ -12,7 +12,12 @@ position before it, and with consent starts again at that position. A missing ol
 
 **Rejected, not built.** Verifying all segments after the snapshot before choosing the position would delay every restore.
 
-**Cost and limits.** An abandoned attempt leaves a directory without a state in the new store, which `restore` ignores. A ledger that has lost its first records and has no snapshot still fails the restore.
-No fix was tried for that; `lostFirstSegmentWithoutASnapshotIsRestoredWithConsent` is the expected failure.
+**Cost and limits.** An abandoned attempt leaves a directory without a state in the new store, which `restore` ignores.
+If a ledger has lost its first records and has no snapshot, the restore ends before its creation, with consent.
 
-**Tests.** `RestoreCommandTest.damagedSegmentAfterTheSnapshotNeedsConsent` and `missingSegmentsBeforeTheSnapshotDoNotLimitThePosition`.
+**Tests.** `RestoreCommandTest.damagedSegmentAfterTheSnapshotNeedsConsent`, `missingSegmentsBeforeTheSnapshotDoNotLimitThePosition` and `addedLedgerWithoutItsFirstSegmentIsLeftOutWithConsent`.
+
+## Why it stays open
+
+For the cluster's first ledger, the position before its creation is 0, which has no ledger and no operation, so `restore` still fails. `lostFirstSegmentWithoutASnapshotIsRestoredWithConsent` is the expected failure.
+Any later position needs the lost records: without them the ledger's balances are not those of serial execution, and without the ledger its FX transfers keep single legs.

@@ -30,8 +30,15 @@ at each start. The first miss in a partition reads all of it, and so does one af
 
 **Tests.** In `Version2IdsTest`, `aPageOfAnEquallyLargeRunHidesNoId`, `verifiedRunIsRewrittenAndNotVerifiedAgain` and the three whose names end in `MakesNoRepeatFresh`.
 
-## Why it stays open
+## Between verification and rewrite
 
-A page can still be misplaced after a run's verification and before its rewrite, which waits for disk space. `pageMisplacedBetweenVerificationAndRewriteHidesNoId` is expected to fail.
-Nothing in such a page tells it from the right one, so detecting it takes a stored checksum for each page. In the heap those would grow with the ledger's age, and
-the disk has no space. A side file of checksums, at 0.4% of the run, would narrow the case further; it was not tried.
+A page could still be misplaced after a run's verification and before its rewrite, which waits for disk space.
+
+**Fix.** `RepeatablePageReader` keeps a checksum from the first read of each page, and compares every later read with it. The filter, searches and merges therefore get what the verifier got.
+Above 3% of the filter's budget, or 64 KiB, adjacent pages share a checksum and are read together.
+
+**Wrong guess.** Checksums in the heap were first rejected because they would grow with the ledger's age. Sharing them bounds that, and needs no side file on a full disk.
+
+**Cost.** Until the rewrite: 4 bytes for each KiB of a run up to that limit, and a copy and a CRC for each read.
+
+**Tests.** `pageMisplacedBetweenVerificationAndRewriteHidesNoId` and `changedPageIsDetectedWithAnyGroupSize`.

@@ -7,16 +7,12 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| A [replica of another log](history-of-another-log.md), after every other node is rolled back | It may skip dropped log segments if it has no local record, or if the previous release started the next segment and the positions are equal. |
 | Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
 | Segment receipts | An unconfirmed copy can confirm one, so an altered segment might become the archived copy. |
 | `PreviousStoreCopier` | It skips an object that the new store has, even if an interrupted copy truncated it. While it is pending, damage in the new store is not reported. |
 | `LedgerBackup.copySnapshot` | It skips a snapshot exactly at the restored position, so a lost segment may cost more data than necessary. |
 | `IdArchiveRefill` | Its two samples can miss files that were confirmed while the archive was briefly provisional. |
-| `GroupClock.discountGap` | After two pauses with no sample between them, batch time may be behind by the first, so an expired transfer could commit. Two tries did not show it. |
 | `ArchivedHistory.recordEndPosition` | A paused replica can overwrite a higher position, and a lost or damaged one reads as 0. `restore` could then miss a lost last tail. |
-| `hash_secret` | Nodes do not compare it. |
-| `admin_token_hash` | Changing it and later changing it back can recreate a revoked token that was evicted in between, except the first. |
 | `Proposer.appendCommand` | It flushes pending chunks without the checks for a stale or disputed time, so an expired transfer might commit after a pause. |
 | `GatewayService.onCommand` | A command that is resent to rolled-back sequencers may raise the token version and hide a lost revocation. |
 | The previous store's owner | A store with a missing or different owner may count as fully copied. |
@@ -34,11 +30,9 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `log export --follow` | It retries a wrong CA or host name without end. |
 | `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
-| `RetryLookups` | Seen once: a gateway that is cut off from one ledger's replicas refuses its fresh random ids, and the Java client may stay on it. Round trips above 100 ms may refuse all of them. A gateway without intervals admits an unanswered id during an archive outage. |
 | `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes may keep heap charges from being released. |
 | Verification of version 2 id runs | A replica is ready before the rewrite is checkpointed, so a restart in between repeats it. After a restore, it may read the old archive before the replica is ready. |
 | Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
-| `Proposer` | A leader pause of 50 ms refuses a time cut-off, which fails a read unless the gateway retries it. |
 | `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
 | `UnfinishedLines` | A line with the same id and other content counts as a repeat. |

@@ -33,5 +33,8 @@ When the asked replica stops, such ids wait 100 ms for the next. Fresh ordered i
 `Version2IdsTest.intervalsForTheGatewaysCoverTheOrderedIdsOfOpenPartitions` covers the old ids. The process test now holds. Five existing cases need sequenced
 retries; they keep their assertions, and `EmptyIdCovers` gives their gateway empty intervals.
 
-**Still open.** Replicas of the previous release omit unordered ids from the intervals, so the stall remains until they are upgraded.
-`retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer` imitates them with `EmptyIdCovers`, and is expected to fail.
+**Second fix.** Replicas of the previous release omit unordered ids from the intervals, so the stall remained during the upgrade. A gateway now ignores their intervals, and looks up every id of a ledger until
+an upgraded replica has sent its own. That replica has every other id locally. The cost is a lookup for each ordered id too, while a gateway is upgraded and no live replica of the ledger is.
+A gateway that is not yet upgraded still has the bug.
+
+`retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer` imitated such replicas by empty intervals in the new format, which no gateway can tell from true ones. It now gives a restarted gateway the previous release's format.

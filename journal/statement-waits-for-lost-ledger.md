@@ -4,15 +4,20 @@
 
 **How it showed.** At 1b315c26, USD was lost and one FX transfer waited for it. An EUR account that the transfer did not name had a readable balance, but its statement
 got HTTP 504, even with `to` before the outage. Without the FX transfer, every read succeeded. At 8d9f263f, 116 of 116 statements timed out in each of two ten-minute outages.
-The [guarantees](../docs/guarantees.md#availability) list only reads of the waiting transfers' accounts, totals and the published order as waiting, although
-[history](../docs/history.md) says that a statement waits for all earlier operations.
 
-**Cause.** `ReplicaQueries.tryStart` requires the ledger's decided position to reach the query's. By reading the code, account pages wait likewise.
+**Cause.** `ReplicaQueries.tryStart` required the ledger's decided position to reach the query's.
 
-**Suggested fix.** Answer at the decided position if `to` precedes the first undecided operation. Otherwise, skip the undecided records that do not name the account.
+**Fix.** After 50 ms, a statement reads past undecided records. If one opens its account, or has a leg on it before `to`, the statement returns its permit, waits for
+that outcome and starts again. An undecided operation keeps later segments from being sealed, which needed three more changes:
 
-**Tests.** `KnownIssuesTest.statementOfAnUninvolvedAccountIsReadWhileATransferWaits` is the expected failure, and `statementIsReadWhileAnotherLedgerIsLost` is its control.
+- The Bloom filters include the accounts of undecided records, so that a later statement cannot skip one.
+- There are at most 256 filters.
+- A page ends after it has scanned four such segments.
 
-## Why it stays open
+Queries that do wait could also fill a replica's 512 slots, so that lookups were refused. At that limit, a stalled query is now refused in place of the new one.
 
-No fix was tried, for lack of time.
+**Cost.** During a stall each page takes 50 ms more, and a statement scans the history since the stall that the filters do not cover. Account pages still wait, like totals:
+they come from a capture of all accounts.
+
+**Tests.** `KnownIssuesTest.statementOfAnUninvolvedAccountIsReadWhileATransferWaits` failed before the fix. `StalledStatementTest` compares statements with a model, and covers the waits
+and the limits on pages and queries. The process test now holds.

@@ -115,7 +115,7 @@ public final class LibraryConnection implements Connection {
     private void detectSaturation(ByteReader frame) {
         String text =
                 new String(frame.getArray(), frame.getOffset(), frame.getRemaining(), StandardCharsets.ISO_8859_1);
-        if (text.contains("too many checks") || text.contains("needs the archive")) {
+        if (text.contains("too many checks") || text.contains("check this id")) {
             onSaturationRefusal.run();
         }
     }

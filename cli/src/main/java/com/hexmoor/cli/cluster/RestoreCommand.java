@@ -113,7 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     "give either --from ARCHIVE_URL, or --resume with no option but -d and --accept-data-loss");
         }
         if (!resumesCopy) {
-            createCluster(null);
+            createCluster();
         }
         var files = new ClusterFiles(directory.getPath());
         ClusterConfig cluster = ClusterToml.read(files.getClusterFile());
@@ -197,26 +197,30 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** Damage inside a segment shows only when its records are copied, so each such loss starts an attempt at an earlier position. */
-    private void createCluster(@Nullable LostHistoryException knownLoss) throws IOException {
-        try {
-            attemptRestore(knownLoss);
-        } catch (LostHistoryException loss) {
-            if (loss.getLastPosition() == 0) {
-                throw loss;
+    private void createCluster() throws IOException {
+        var knownLosses = new ArrayList<LostHistoryException>();
+        while (true) {
+            try {
+                attemptRestore(knownLosses);
+                return;
+            } catch (LostHistoryException loss) {
+                if (knownLosses.stream().anyMatch(loss::isSameLoss)) {
+                    throw loss;
+                }
+                knownLosses.add(loss);
             }
-            createCluster(loss);
         }
     }
 
     /** Takes a time that does not depend on the length of the history. */
-    private void attemptRestore(@Nullable LostHistoryException knownLoss) throws IOException {
+    private void attemptRestore(List<LostHistoryException> knownLosses) throws IOException {
         UUID oldId = new ArchivedClusters(sourceUrl).selectCluster(sourceId, this::printProgress);
         Archive source = Archives.openCluster(sourceUrl, oldId);
         if (source.getStoreState() == Archive.StoreState.PROVISIONAL) {
             printProgress("warning: the old cluster wrote this archive after its directory had disappeared;"
                     + " a volume that is not mounted may hold a later position");
         }
-        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently, knownLoss);
+        var backup = new ClusterBackup(source, RestoreCommand::mapConcurrently, knownLosses);
         reportLoss(backup);
         ClusterConfig old = ClusterToml.parseUnvalidated(backup.getConfiguration(), ArchivedState.KEY);
         List<String> ledgers = old.ledgers().subList(0, backup.getLedgerCount());

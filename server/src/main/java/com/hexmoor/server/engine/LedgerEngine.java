@@ -292,6 +292,11 @@ public final class LedgerEngine {
         graph.drain();
     }
 
+    /** Returns the number of queues that hold only reads from {@link #observeAccount}. */
+    public int getReadQueueCount() {
+        return accounts.queues.getReadQueueCount();
+    }
+
     public int countWaitingObservers(long account) {
         return accounts.countWaitingReads(account);
     }

@@ -66,7 +66,10 @@ public final class GatewayNode implements Node {
         output = new ClientOutput(runtime, settings, timers, ticks);
         tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
         tokenLease = new TokenLease(runtime, settings, sequencer);
-        lookups = new RetryLookups(runtime, relayViews::getLedger);
+        lookups = new RetryLookups(
+                runtime,
+                relayViews::getLedger,
+                (zone, ledger) -> relayViews.getLink(relayViews.chooseReadRelay(zone, ledger)));
         retries = new RetryFilter(runtime, settings, lookups, admission, output, tokenLease);
         probes = new WaitProbes(runtime, admission, relayViews);
         submissions = new SubmissionHandler(

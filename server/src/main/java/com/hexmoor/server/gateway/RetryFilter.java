@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * meanwhile, unless it waits for the archive and delays others.
  */
 final class RetryFilter {
-    /** An operation that others have passed can no longer be sequenced as a conflict, so it first waits this long. */
+    /** An operation that others have passed can no longer be sequenced as a conflict, so it waits this long even for a stalled archive. */
     private static final long RECORD_WAIT_NANOS = 20_000_000;
 
     private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
@@ -151,8 +151,9 @@ final class RetryFilter {
                         : refuseUnchecked(connection, frame, operation, lookup);
             }
             case ARCHIVED_RECORD -> {
-                boolean isOverdue =
-                        lookups.isOverdue(lookup, nowNanos) || nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS;
+                boolean isOverdue = lookups.isOverdue(lookup, nowNanos)
+                        || (lookups.isArchiveStalled(lookup.getLedger())
+                                && nowNanos - frame.arrivalNanos > RECORD_WAIT_NANOS);
                 if (mayWait && !(isOverdue && delaysAdmission(connection, frame))) {
                     yield Verdict.WAIT;
                 }

@@ -31,6 +31,10 @@ public final class AccountQueue extends Bounds {
 
     int entryCount;
     private int observerCount;
+    /** The observers that are not captures. */
+    private int clientReadCount;
+
+    private boolean hasOnlyClientReads;
     boolean dirty;
 
     @Nullable
@@ -70,6 +74,11 @@ public final class AccountQueue extends Bounds {
 
     public int getObserverCount() {
         return observerCount;
+    }
+
+    /** Returns whether cancelling the clients' balance reads would free the queue. */
+    boolean hasOnlyClientReads() {
+        return hasOnlyClientReads;
     }
 
     public boolean hasUndecidedUpdate() {
@@ -142,15 +151,15 @@ public final class AccountQueue extends Bounds {
         detail.itemId = itemId;
         detail.overdraftLimit = overdraftLimit;
         detail.state = state;
+        changeObserverCount(observer, 1);
         linkEntry(entry);
-        observerCount++;
         pool.markDirty(this);
         return entry.id;
     }
 
     void removeRead(Entry entry) {
+        changeObserverCount(requireNonNull(entry.getDetail().observer), -1);
         entry.getDetail().observer = null;
-        observerCount--;
         resolve(entry, false);
     }
 
@@ -199,7 +208,7 @@ public final class AccountQueue extends Bounds {
         next.delta += entry.delta + applied;
         next.previous = entry.previous;
         entry.previous.next = next;
-        entryCount--;
+        changeEntryCount(-1);
         pool.releaseEntry(entry);
     }
 
@@ -236,6 +245,24 @@ public final class AccountQueue extends Bounds {
         }
         if (tracker != null) {
             tracker.advanceCursor(graph);
+        }
+    }
+
+    /** {@link #changeEntryCount} must follow. */
+    private void changeObserverCount(BalanceObserver observer, int change) {
+        observerCount += change;
+        if (observer.isCapture()) {
+            pool.captureReadCount += change;
+        } else {
+            clientReadCount += change;
+        }
+    }
+
+    private void changeEntryCount(int change) {
+        entryCount += change;
+        if (hasOnlyClientReads != (clientReadCount > 0 && clientReadCount == entryCount)) {
+            hasOnlyClientReads = !hasOnlyClientReads;
+            pool.readQueueCount += hasOnlyClientReads ? 1 : -1;
         }
     }
 
@@ -283,7 +310,7 @@ public final class AccountQueue extends Bounds {
         predecessor.next = entry;
         successor.previous = entry;
         successor.delta = 0;
-        entryCount++;
+        changeEntryCount(1);
     }
 
     private int linkEntry(Entry entry) {

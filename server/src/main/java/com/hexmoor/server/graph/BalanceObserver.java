@@ -4,4 +4,9 @@ package com.hexmoor.server.graph;
 @FunctionalInterface
 public interface BalanceObserver {
     void onBalance(long itemId, long account, long balance, long overdraftLimit, int state);
+
+    /** Returns whether this captures all accounts, for a hash or a scan. A client's read can be cancelled; a capture cannot. */
+    default boolean isCapture() {
+        return false;
+    }
 }

@@ -182,16 +182,44 @@ public final class PendingSums extends Padded {
         }
     }
 
-    /** Returns the sorted numbers of the accounts that have a queue, or else of those that have only unordered legs. */
+    /**
+     * Returns the sorted numbers of the accounts that have a queue, or else of those that have only unordered legs. A queue that holds
+     * only clients' reads does not count.
+     */
     public long[] listAccounts(boolean hasQueue) {
-        long[] numbers = streamTags(hasQueue).mapToLong(this::getAccount).toArray();
+        long[] numbers =
+                streamTagsIgnoringReads(hasQueue).mapToLong(this::getAccount).toArray();
         Arrays.sort(numbers);
         return numbers;
     }
 
-    /** Returns the number of unordered legs on the accounts without a queue. */
+    /** Returns the number of unordered legs on the accounts that {@link #listAccounts} lists as without a queue. */
     public long countLegsWithoutQueue() {
-        return streamTags(false).mapToLong(tag -> records[tag * STRIDE + STATE]).sum();
+        return streamTagsIgnoringReads(false)
+                .mapToLong(tag -> (int) records[tag * STRIDE + STATE])
+                .sum();
+    }
+
+    /** Stores the balance that each account whose queue holds only clients' reads would have without that queue. */
+    public void storeReadQueueBalances() {
+        streamTags(true).filter(this::hasReadQueue).forEach(tag -> {
+            AccountQueue queue = pool.getQueue(getQueueId(tag));
+            accounts[0] = queue.account;
+            findSlots(accounts, 1);
+            store.addToBalance(slots[0], queue.unstoredAmount);
+            queue.addUnstoredAmount(-queue.unstoredAmount);
+        });
+    }
+
+    private IntStream streamTagsIgnoringReads(boolean hasQueue) {
+        return hasQueue
+                ? streamTags(true).filter(tag -> !hasReadQueue(tag))
+                : IntStream.concat(streamTags(false), streamTags(true).filter(this::hasReadQueue));
+    }
+
+    /** The account with tag must have a queue. */
+    private boolean hasReadQueue(int tag) {
+        return pool.getQueue(getQueueId(tag)).hasOnlyClientReads();
     }
 
     /** Returns the tags in use whose accounts have a queue, or else the others. */

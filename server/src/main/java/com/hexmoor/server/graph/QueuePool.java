@@ -48,8 +48,13 @@ public final class QueuePool extends Padded {
     @Nullable
     TermsStore terms;
 
+    /** The waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
+    int captureReadCount;
+
+    /** The queues that hold only clients' balance reads. */
+    int readQueueCount;
+
     private final IdAllocator queueIds = new IdAllocator();
-    private int captureReadCount;
     private final IdAllocator entryIds = new IdAllocator();
     private final long[] prefetchAccounts = new long[PendingSums.PREFETCH_RUN];
     private AccountQueue[] queues = {};
@@ -64,9 +69,8 @@ public final class QueuePool extends Padded {
         terms = store;
     }
 
-    /** Counts the waiting reads of captures, whose entries QUEUE_BYTES has reserved. */
-    public void changeCaptureReadCount(int change) {
-        captureReadCount += change;
+    public int getReadQueueCount() {
+        return readQueueCount;
     }
 
     /** Returns the heap of the queues and entries in use, with the spare records that their arrays may hold. */

@@ -8,6 +8,7 @@ import com.hexmoor.server.config.Layout;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.Disk;
+import com.hexmoor.server.runtime.ForwardedLink;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.Node;
@@ -55,6 +56,9 @@ public final class Membership implements Node {
     private static final long REFUSAL_INTERVAL_NANOS = 10_000_000_000L;
 
     private static final long MAX_HELD_BYTES = 16 << 20;
+
+    /** A message to forward is dropped if the link to its target has more unsent. */
+    private static final long MAX_FORWARDING_QUEUE_BYTES = 1 << 20;
 
     private static final class LinkState {
         final MessageFragments fragments = new MessageFragments();
@@ -268,6 +272,9 @@ public final class Membership implements Node {
 
     /** See {@link NodeRuntime#getProtocolVersion}. */
     public int getProtocolVersion(Link link) {
+        if (link instanceof ForwardedLink) {
+            return ForwardedLink.PROTOCOL_VERSION;
+        }
         LinkState state = links.get(link);
         return state == null ? Greeting.OLDEST_PROTOCOL : state.protocolVersion;
     }
@@ -368,8 +375,32 @@ public final class Membership implements Node {
     }
 
     private void deliverMessage(Link link, LinkState state, ByteReader message) {
-        state.isKnownToNode = true;
-        getNode().onMessage(link, message);
+        switch (message.hasRemaining() ? message.getArray()[message.getOffset()] : 0) {
+            case ForwardedLink.FORWARD ->
+                forwardMessage(link.getPeer(), skipType(message).readVarintAsInt(), message);
+            case ForwardedLink.FORWARDED ->
+                getNode().onMessage(new ForwardedLink(link, skipType(message).readVarintAsInt()), message);
+            default -> {
+                state.isKnownToNode = true;
+                getNode().onMessage(link, message);
+            }
+        }
+    }
+
+    /** Uses the newest link with target, and drops message if there is none that can take it. */
+    private void forwardMessage(int source, int target, ByteReader message) {
+        links.keySet().stream()
+                .filter(link -> link.getPeer() == target
+                        && link.isOpen()
+                        && getProtocolVersion(link) >= ForwardedLink.PROTOCOL_VERSION)
+                .reduce((_, newer) -> newer)
+                .filter(link -> link.getQueuedBytes() <= MAX_FORWARDING_QUEUE_BYTES)
+                .ifPresent(link -> MessageFragments.sendMessage(
+                        link,
+                        new ByteWriter(message.getRemaining() + 8)
+                                .writeByte(ForwardedLink.FORWARDED)
+                                .writeVarint(source)
+                                .writeBytes(message.getArray(), message.getOffset(), message.getRemaining())));
     }
 
     private void onGreeting(Link link, LinkState state, ByteReader message) {

@@ -28,7 +28,7 @@ final class PendingQuery {
     /** Whether the query waits for a stalled operation, and so does not use its permit. */
     BooleanSupplier isStalled = () -> false;
 
-    /** The operation that a lookup has found, if it waits for the outcome or for a permit; otherwise 0. */
+    /** The operation that a lookup has found, if it waits for the outcome or for a permit, or the one that a statement waits for; otherwise 0. */
     long awaitedPosition;
 
     private final Link link;

@@ -46,6 +46,12 @@ final class QueryPermits {
         return holders.contains(pending);
     }
 
+    /** Takes the permit of pending, which may request one again. */
+    void releasePermit(PendingQuery pending) {
+        holders.remove(pending);
+        pending.hasRequestedPermit = false;
+    }
+
     private void endTurn(long principal) {
         ArrayDeque<PendingQuery> queue = waiting.get(principal);
         if (queue != null) {

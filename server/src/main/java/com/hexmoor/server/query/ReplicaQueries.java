@@ -1,6 +1,7 @@
 package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
@@ -16,9 +17,14 @@ import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import com.hexmoor.server.storage.ids.IdIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one replica's queries. Each waits for its position here, and all but a recent lookup then run in the background. */
@@ -29,11 +35,20 @@ public final class ReplicaQueries {
     /** After this wait, a log page ends before the first undecided operation. */
     private static final long FULL_LOG_PAGE_WAIT_NANOS = 200_000_000;
 
+    /** After this wait, a statement waits only for the undecided operations that name its account. */
+    private static final long STATEMENT_WAIT_NANOS = 50_000_000;
+
+    /** A query that still lacks an outcome after this wait gives way to a new one. */
+    private static final long STALL_NANOS = 200_000_000;
+
     /** A statement on a shorter local history does not depend on the archive for a checkpoint to start from. */
     private static final long MAX_SUMMED_BYTES = 1L << 30;
 
     /** Bounds the history that a query can make a named node undo. */
     private static final long MAX_NAMED_AGE_POSITIONS = 1L << 28;
+
+    /** message is not sent if the statement must wait for the operation at awaitedPosition, which is otherwise 0. */
+    private record StatementAnswer(ByteWriter message, long awaitedPosition) {}
 
     private final NodeRuntime runtime;
     private final ReplicaView view;
@@ -85,7 +100,7 @@ public final class ReplicaQueries {
                 .filter(other -> other.principal == principal)
                 .count();
         // A principal may take half of what the others leave.
-        if (ownCount < MAX_PENDING_QUERIES - pendingQueries.size()) {
+        if (ownCount < MAX_PENDING_QUERIES - pendingQueries.size() || evictStalledQuery(ownCount, nowNanos)) {
             pendingQueries.add(pending);
         } else {
             pending.fail(
@@ -141,6 +156,38 @@ public final class ReplicaQueries {
         pendingQueries.clear();
     }
 
+    /** Refuses the oldest stalled query of the principal that has the most queries, at least minCount, and returns whether there was one. */
+    private boolean evictStalledQuery(long minCount, long nowNanos) {
+        Map<Long, Long> counts = pendingQueries.stream()
+                .collect(Collectors.groupingBy(pending -> pending.principal, Collectors.counting()));
+        ToLongFunction<PendingQuery> getCount = pending -> counts.getOrDefault(pending.principal, 0L);
+        Optional<PendingQuery> stalled = pendingQueries.stream()
+                .filter(pending -> getCount.applyAsLong(pending) >= minCount && isStalled(pending, nowNanos))
+                .max(Comparator.comparingLong(getCount));
+        stalled.ifPresent(pending -> {
+            pending.fail(
+                    ErrorCode.OVERLOADED,
+                    describeReplica() + " has too many queries that wait for undecided operations");
+            pendingQueries.remove(pending);
+        });
+        return stalled.isPresent();
+    }
+
+    private boolean isStalled(PendingQuery pending, long nowNanos) {
+        long position = pending.query.position();
+        boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
+        return nowNanos - pending.receivedNanos >= STALL_NANOS
+                && switch (pending.query) {
+                    case Query.Accounts _, Query.Totals _ -> isPastDecided || pending.isStalled.getAsBoolean();
+                    case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
+                    default -> awaitsOutcome(pending);
+                };
+    }
+
+    private boolean awaitsOutcome(PendingQuery pending) {
+        return pending.awaitedPosition > view.getDecidedPosition() && view.isUndecided(pending.awaitedPosition);
+    }
+
     private long advanceSnapshots(long nowNanos) {
         if (!checkpointPages.isEmpty()) {
             serveCheckpointPages();
@@ -172,6 +219,9 @@ public final class ReplicaQueries {
             case Query.Lookup _, Query.PositionAt _ -> view.getExecutedPosition() >= position;
             case Query.Log log
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
+            case Query.Statement _
+            when nowNanos - pending.receivedNanos >= STATEMENT_WAIT_NANOS ->
+                view.getExecutedPosition() >= position && !awaitsOutcome(pending);
             default -> decidedPosition >= position;
         };
         if (!isReady || !tryAcquirePermit(pending)) {
@@ -179,11 +229,7 @@ public final class ReplicaQueries {
         }
         switch (pending.query) {
             case Query.Lookup lookup -> startLookup(pending, lookup);
-            case Query.Statement statement ->
-                answerInBackground(
-                        pending,
-                        queues.statementQueue,
-                        scanner -> readStatement(scanner, statement, decidedPosition, pending.readsArchive));
+            case Query.Statement statement -> startStatement(pending, statement, decidedPosition);
             case Query.Log log -> {
                 long toPosition = Math.min(position, decidedPosition);
                 new LogPartReader(
@@ -221,13 +267,34 @@ public final class ReplicaQueries {
         return true;
     }
 
-    private Reply readStatement(
-            HistoryScanner scanner, Query.Statement statement, long readPosition, boolean readsArchive) {
-        StatementCursor start = pastAccounts != null && readsArchive
-                ? pastAccounts.findStatementStart(scanner, statement, readPosition)
-                : statement.cursor();
-        return new StatementReader(scanner, tailFilters, summarySpace, view.getLedger(), statement, readPosition)
-                .readPage(start);
+    private void startStatement(PendingQuery pending, Query.Statement statement, long decidedPosition) {
+        pending.awaitedPosition = 0;
+        view.getHistory()
+                .scan(
+                        pending.readsArchive ? queues.archiveQueues.chooseQueue() : queues.statementQueue,
+                        scanner -> readStatement(scanner, pending, statement, decidedPosition),
+                        answer -> {
+                            if (answer.awaitedPosition == 0) {
+                                pending.finish(answer.message);
+                            } else {
+                                (pending.readsArchive ? queues.archivePermits : queues.statementPermits)
+                                        .releasePermit(pending);
+                                pending.awaitedPosition = answer.awaitedPosition;
+                                pending.isStarted = false;
+                            }
+                        },
+                        cause -> failUnavailable(pending, cause));
+    }
+
+    private StatementAnswer readStatement(
+            HistoryScanner scanner, PendingQuery pending, Query.Statement statement, long decidedPosition) {
+        var reader =
+                new StatementReader(scanner, tailFilters, summarySpace, view.getLedger(), statement, decidedPosition);
+        ByteWriter message = pending.encodeAnswer(() -> reader.readPage(
+                pastAccounts != null && pending.readsArchive
+                        ? pastAccounts.findStatementStart(scanner, statement, decidedPosition)
+                        : statement.cursor()));
+        return new StatementAnswer(message, reader.getAwaitedPosition());
     }
 
     private void answerFromCheckpoint(PendingQuery pending, PastAccounts past) {

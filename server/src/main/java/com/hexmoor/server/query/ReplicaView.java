@@ -18,6 +18,9 @@ public interface ReplicaView {
     /** Every operation through the returned position has had its outcome set in the history. */
     long getDecidedPosition();
 
+    /** Returns whether the executed operation at position has yet to get its outcome. */
+    boolean isUndecided(long position);
+
     /** See {@link com.hexmoor.server.storage.ids.IdIndex#lookUp}. */
     void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult);
 

@@ -2,6 +2,7 @@ package com.hexmoor.server.query;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.storage.history.HistoryRecord;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a statement: sealed segments through their summaries, and the rest through filters. */
@@ -27,6 +29,7 @@ final class StatementReader {
     private final SummarySpace summarySpace;
     private final int ledger;
     private final Query.Statement query;
+    private final long decidedPosition;
     private final long readPosition;
     private final RecordDecoder decoder = new RecordDecoder();
     private final List<Reply.Entry> entries = new ArrayList<>();
@@ -36,32 +39,37 @@ final class StatementReader {
     private boolean isPastTimeRange;
     private boolean hasMore;
     private int pageCost;
+    /** The size of the records after decidedPosition that were read. */
+    private long scannedBytes;
 
-    /** Every operation through readPosition must be decided. */
+    private long awaitedPosition;
+
+    /** Every operation through decidedPosition must be decided, and every one through the position of query executed. */
     StatementReader(
             HistoryScanner scanner,
             TailFilters tailFilters,
             SummarySpace summarySpace,
             int ledger,
             Query.Statement query,
-            long readPosition) {
+            long decidedPosition) {
         this.scanner = scanner;
         this.tailFilters = tailFilters;
         this.summarySpace = summarySpace;
         this.ledger = ledger;
         this.query = query;
-        this.readPosition = readPosition;
+        this.decidedPosition = decidedPosition;
+        readPosition = Math.max(decidedPosition, query.position());
     }
 
-    /** start is the query's cursor, or a later one that precedes its time range. */
+    /** start is the query's cursor, or a later one that precedes its time range. The reply is a failure if {@link #getAwaitedPosition} is not 0. */
     Reply readPage(StatementCursor start) {
         position = start.position();
         isOpened = start.isOpened();
         balance = start.balance();
-        long sealedPosition = Math.min(scanner.getSealedPosition(), readPosition);
+        long sealedPosition = Math.min(scanner.getSealedPosition(), decidedPosition);
         SegmentRange range = position < sealedPosition ? scanner.findSealedSegment(position + 1) : null;
-        // During a replay after a restart, readPosition can be inside a sealed segment.
-        while (range != null && range.lastPosition() <= readPosition) {
+        // During a replay after a restart, decidedPosition can be inside a sealed segment.
+        while (range != null && range.lastPosition() <= decidedPosition) {
             readSegment(range);
             hasMore |= !isFinished() && pageCost >= MAX_PAGE_COST;
             range = isFinished() || position >= sealedPosition ? null : scanner.readSegmentRange(range.number() + 1);
@@ -69,6 +77,16 @@ final class StatementReader {
         tailFilters.removeFiltersThrough(sealedPosition);
         for (long scannedPosition = position; !isFinished() && scannedPosition < readPosition; ) {
             scannedPosition = readTailSection(scannedPosition);
+            if (!isFinished()
+                    && scannedPosition < readPosition
+                    && scannedBytes / scanner.getSegmentBytes() * BUILD_COST >= MAX_PAGE_COST) {
+                position = scannedPosition;
+                hasMore = true;
+            }
+        }
+        if (awaitedPosition != 0) {
+            return new Reply.Failure(
+                    ErrorCode.TIMEOUT, "the operation at position=" + awaitedPosition + " is undecided");
         }
         if (!isOpened && !hasMore) {
             return new Reply.Failure(ErrorCode.NOT_FOUND, "account=" + query.account() + " does not exist");
@@ -77,9 +95,14 @@ final class StatementReader {
         return new Reply.Statement(readPosition, entries, hasMore ? cursor.formatText(ledger, query.account()) : "");
     }
 
+    /** Returns the position of the undecided operation on which the page depends, or 0. */
+    long getAwaitedPosition() {
+        return awaitedPosition;
+    }
+
     /** Past the time range, reading continues only to learn whether the account exists. */
     private boolean isFinished() {
-        return hasMore || (isPastTimeRange && isOpened);
+        return hasMore || awaitedPosition != 0 || (isPastTimeRange && isOpened);
     }
 
     private void readSegment(SegmentRange range) {
@@ -168,18 +191,34 @@ final class StatementReader {
         HistoryRecord record = scanner.record;
         boolean hasRecord = scanner.seekPosition(afterPosition + 1);
         for (; hasRecord && record.position <= throughPosition && !isFinished(); hasRecord = scanner.next()) {
-            boolean isApplied = decoder.decodeIfApplied(record);
+            boolean isUndecided = record.position > decidedPosition && record.outcome == Outcome.UNDECIDED;
+            boolean isApplied = !isUndecided && decoder.decodeIfApplied(record);
             if (isApplied) {
                 applyRecord(record);
+            } else if (isUndecided && mayChangePage(decoder.decodeOperation(record), record.timeMillis)) {
+                awaitedPosition = record.position;
             }
+            scannedBytes += record.position > decidedPosition ? record.payloadLength : 0;
             if (built != null) {
-                built.addRecord(record.payloadLength, isApplied ? decoder.operation : null, ledger);
+                built.addRecord(record.payloadLength, isApplied || isUndecided ? decoder.operation : null, ledger);
                 if (built.isFull()) {
                     return record.position;
                 }
             }
         }
         return throughPosition;
+    }
+
+    private boolean mayChangePage(Operation operation, long timeMillis) {
+        if (operation.type == Operation.OPEN_ACCOUNT) {
+            return !isOpened && operation.account == query.account();
+        }
+        return timeMillis < query.toTimeMillis()
+                && IntStream.range(0, operation.legCount).anyMatch(leg -> isOnAccount(operation, leg));
+    }
+
+    private boolean isOnAccount(Operation operation, int leg) {
+        return operation.legAccounts[leg] == query.account() && operation.legLedgers[leg] == ledger;
     }
 
     /** Applies the record that the decoder holds. */
@@ -196,7 +235,7 @@ final class StatementReader {
         boolean hasLeg = false;
         long amount = 0;
         for (int leg = 0; leg < operation.legCount; leg++) {
-            if (operation.legAccounts[leg] == query.account() && operation.legLedgers[leg] == ledger) {
+            if (isOnAccount(operation, leg)) {
                 hasLeg = true;
                 amount += operation.legAmounts[leg];
             }

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailFilters {
     private static final int MAX_SECTION_BYTES = 128 << 10;
+    /** 4 MiB. An undecided operation keeps segments from being sealed, so the tail has no limit of its own. */
+    private static final int MAX_FILTER_COUNT = 256;
+
     private static final int PROBE_COUNT = 3;
     private static final int PROBE_HASH_BITS = 21;
 
-    /** The accounts whose balances the records in (afterPosition, lastPosition] change. */
+    /** The accounts whose balances the records in (afterPosition, lastPosition] change, or may change once they are decided. */
     static final class Filter {
         final long afterPosition;
         long lastPosition;
@@ -33,7 +36,7 @@ final class TailFilters {
             return remainingBytes <= 0;
         }
 
-        /** operation is null if the record has changed no balance. */
+        /** operation is null if the record is decided and has changed no balance. */
         void addRecord(int payloadLength, @Nullable Operation operation, int ledger) {
             remainingBytes -= payloadLength;
             if (operation == null) {
@@ -82,7 +85,7 @@ final class TailFilters {
 
     synchronized void addFilter(Filter filter, long lastPosition) {
         Filter next = findNextFilter(filter.afterPosition);
-        if (next == null || next.afterPosition >= lastPosition) {
+        if (filtersByLastPosition.size() < MAX_FILTER_COUNT && (next == null || next.afterPosition >= lastPosition)) {
             filter.lastPosition = lastPosition;
             filtersByLastPosition.put(lastPosition, filter);
         }

@@ -25,6 +25,9 @@ final class LedgerMonitor {
     /** How much further behind than the fastest replica the publishers may be before that one publishes too. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
+    /** A replica that is this much further behind than the second limits no credit, because it is catching up or has stopped. */
+    private static final long MAX_CREDIT_LAG_NANOS = 1_000_000_000;
+
     private static final long SECOND_PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
 
@@ -145,7 +148,8 @@ final class LedgerMonitor {
             }
         }
         ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
-        ReplicaPeer creditSource = findCreditSource();
+        long majorityLagNanos = live.isEmpty() ? 0 : Math.max(live.getFirst().lagNanos, secondLagNanos);
+        ReplicaPeer creditSource = findCreditSource(majorityLagNanos + MAX_CREDIT_LAG_NANOS);
         boolean isCreditSaturated =
                 creditSource != null && creditSource.report != null && creditSource.report.saturated();
         return new ClusterHealth.Ledger(
@@ -155,17 +159,23 @@ final class LedgerMonitor {
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
                 describeLoad(),
-                creditSource == null ? HeapCredit.UNKNOWN : creditSource.credit);
+                creditSource == null ? HeapCredit.UNKNOWN : computeCredit(creditSource, majorityLagNanos));
     }
 
-    /** Returns the live voter with the second largest credit, or the only one, so that waiting work fits on a majority. */
-    private @Nullable ReplicaPeer findCreditSource() {
+    /** Returns the replica or standby with the smallest credit of those with at most maxLagNanos, so that waiting work fits on each. */
+    private @Nullable ReplicaPeer findCreditSource(long maxLagNanos) {
         return live.stream()
-                .filter(this::isVoter)
-                .sorted(Comparator.comparingLong(replica -> -replica.credit.byteCount()))
-                .limit(2)
-                .reduce((_, second) -> second)
+                .filter(replica -> replica.lagNanos <= maxLagNanos)
+                .min(Comparator.comparingLong(replica -> replica.credit.byteCount()))
                 .orElse(null);
+    }
+
+    /** Gateways charge operations until the credit's position passes them, so that position must not be a slow replica's. */
+    private HeapCredit computeCredit(ReplicaPeer source, long majorityLagNanos) {
+        HeapCredit current = Objects.requireNonNull(findCreditSource(majorityLagNanos + LAG_TOLERANCE_NANOS)).credit;
+        return current.isKnown()
+                ? new HeapCredit(current.position(), source.credit.byteCount(), current.hasUndecided())
+                : current;
     }
 
     private ClusterHealth.Load describeLoad() {

@@ -280,6 +280,11 @@ final class Replica implements ReplicaView {
     }
 
     @Override
+    public boolean isUndecided(long position) {
+        return engine.findUndecided(position) != null;
+    }
+
+    @Override
     public void lookUpId(long principal, long idHigh, long idLow, BooleanSupplier isCancelled, LongConsumer onResult) {
         idIndex.lookUp(engine.createIdKey(principal, idHigh, idLow), isCancelled, onResult);
     }

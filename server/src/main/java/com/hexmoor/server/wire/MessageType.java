@@ -164,7 +164,7 @@ public final class MessageType {
     /** Replica to sibling: varint ledger. */
     public static final int CLOSE_SNAPSHOT = 96;
 
-    /** Sequencer to any node whose greeting offers it: no body. Types 120-122 are private to the membership layer. */
+    /** Sequencer to any node whose greeting offers it: no body. Types 118-122 are private to the membership layer. */
     public static final int FETCH_CLOCK = 125;
 
     /** Reply to FETCH_CLOCK: long wall-clock time in milliseconds. */

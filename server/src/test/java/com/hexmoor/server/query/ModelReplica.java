@@ -31,6 +31,9 @@ final class ModelReplica implements ReplicaView {
     private final int ledger;
     private final History history;
     private final Set<Long> positions = new HashSet<>();
+    /** The operations that were decided before an earlier one. */
+    private final Set<Long> earlyPositions = new HashSet<>();
+
     private long executedPosition;
     private long decidedPosition;
 
@@ -60,9 +63,21 @@ final class ModelReplica implements ReplicaView {
         }
         while (decidedPosition < newDecidedPosition) {
             ModelLog.Item item = log.items.get((int) decidedPosition++);
-            if (positions.contains(item.position()) && item.position() != lostOutcomePosition) {
+            if (positions.contains(item.position())
+                    && item.position() != lostOutcomePosition
+                    && !earlyPositions.contains(item.position())) {
                 boolean isRepeat = storesRepeats && item.originalPosition() != 0;
                 history.setOutcomeAt(item.position(), isRepeat ? Outcome.REPEAT : item.outcome());
+            }
+        }
+    }
+
+    /** Decides the executed operations after position, and leaves the decided position as it is. */
+    void decideOperationsAfter(long position) {
+        for (ModelLog.Item item : log.items.subList((int) position, (int) executedPosition)) {
+            if (positions.contains(item.position())) {
+                history.setOutcomeAt(item.position(), item.outcome());
+                earlyPositions.add(item.position());
             }
         }
     }
@@ -89,6 +104,11 @@ final class ModelReplica implements ReplicaView {
     @Override
     public long getDecidedPosition() {
         return decidedPosition;
+    }
+
+    @Override
+    public boolean isUndecided(long position) {
+        return position > decidedPosition && !earlyPositions.contains(position);
     }
 
     /** The model's ids are the positions of their first use. */

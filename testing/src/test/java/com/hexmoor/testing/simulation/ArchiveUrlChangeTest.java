@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator copies the archive's objects to another store, and then changes archive_url in a rolling restart. */
 class ArchiveUrlChangeTest {
@@ -66,6 +69,40 @@ class ArchiveUrlChangeTest {
         changeUrl(0);
 
         assertThat(listProblemsAndWarnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void truncatedCopiesAreReplaced(boolean isPreviousStoreDown) {
+        copyObjects();
+        List<String> keys = listSealedKeys();
+        keys.forEach(key -> newStore.getObjects().put(key, Arrays.copyOf(oldStore.readAll(key), 50)));
+        oldStore.setFailureProbability(isPreviousStoreDown ? 1 : 0);
+
+        changeUrl(0);
+        assertThat(listProblemsAndWarnings().stream().anyMatch(text -> text.contains("previous archive")))
+                .isEqualTo(isPreviousStoreDown);
+        oldStore.setFailureProbability(0);
+        cluster.runFor(10);
+
+        assertThat(keys).allMatch(key -> Arrays.equals(newStore.readAll(key), oldStore.readAll(key)));
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+    }
+
+    @Test
+    void lossOfANewSegmentIsReportedWhileTheCopyIsPending() {
+        copyObjects();
+        newStore.delete("ledgers/USD/history/00000000/0000000000000001.segment");
+        oldStore.setFailureProbability(1);
+        changeUrl(0);
+        commitTransfers(1000);
+        cluster.runFor(10);
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("damaged"));
+
+        newStore.getObjects().keySet().removeIf(key -> key.contains(".segment"));
+        cluster.runFor(70);
+
+        assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("damaged"));
     }
 
     @Test

@@ -4,7 +4,7 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An idle cluster starts from format version 2 while its archive lacks the segments that its id runs refer to. */
 class IdVerificationTest {
@@ -51,10 +53,33 @@ class IdVerificationTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void verificationEndsAlthoughArchivedSegmentsAreLost() {
         context.getScheduler().runFor(300 * SECOND);
         assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void verificationEndsWithEverySecondSegmentLost(int firstKeptIndex) {
+        List<String> keys = List.copyOf(removedSegments.keySet());
+        for (int index = firstKeptIndex; index < keys.size(); index += 2) {
+            objects.put(keys.get(index), removedSegments.get(keys.get(index)));
+        }
+        context.getScheduler().runFor(150 * SECOND);
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verificationSkipsNoRecordOfAnUnavailableArchive(boolean isUnmounted) {
+        if (isUnmounted) {
+            context.getCluster().getArchive().setStoreState(Archive.StoreState.PROVISIONAL);
+        } else {
+            context.getCluster().getArchive().setFailureProbability(1);
+        }
+        List<String> expected = listVerificationProblems();
+        context.getScheduler().runFor(150 * SECOND);
+        assertThat(listVerificationProblems()).isEqualTo(expected);
     }
 
     private void removeSegments() {

@@ -122,7 +122,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(STATEMENT_PROMISE)
     void statementOfAnUninvolvedAccountIsReadWhileATransferWaits() {
         submitWaitingCredit(PAYER, 0);
         requirePayeeStatement();

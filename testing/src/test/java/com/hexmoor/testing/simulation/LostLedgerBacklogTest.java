@@ -149,9 +149,20 @@ class LostLedgerBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(INPUT_PROMISE)
     void burstOfDependentDebitsFitsTheSmallestHeap() {
         checkPositionsAfterBurst(List.of("ledger-usd-0", "ledger-usd-1"));
+    }
+
+    @Test
+    @ExpectedFailure(INPUT_PROMISE)
+    void burstDuringItsPauseFitsTheSmallestHeap() {
+        SimulatedMachine smallest = cluster.getMachine("ledger-usd-2");
+        enlargeHeaps(List.of("ledger-usd-0", "ledger-usd-1"));
+        smallest.pause();
+        scheduler.runFor(3 * SECOND);
+        submitDependentBurst();
+        smallest.resume();
+        requireUsdPositions();
     }
 
     @Test
@@ -239,6 +250,12 @@ class LostLedgerBacklogTest {
 
     /** Gives the nodes of largeNodeIds 1 GiB, and submits more dependent debits than the other USD nodes can hold. */
     private void checkPositionsAfterBurst(List<String> largeNodeIds) {
+        enlargeHeaps(largeNodeIds);
+        submitDependentBurst();
+        requireUsdPositions();
+    }
+
+    private void enlargeHeaps(List<String> largeNodeIds) {
         for (String nodeId : largeNodeIds) {
             SimulatedMachine machine = cluster.getMachine(nodeId);
             machine.crash();
@@ -246,6 +263,9 @@ class LostLedgerBacklogTest {
             machine.start(NodeFactory::createNode);
         }
         scheduler.runFor(10 * SECOND);
+    }
+
+    private void submitDependentBurst() {
         openCustomers("USD", 130 * PAYEE_COUNT);
         loseLedger();
 
@@ -253,7 +273,9 @@ class LostLedgerBacklogTest {
         submitOperations(130 * PAYEE_COUNT, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
         scheduler.runFor(3 * SECOND);
         requireIndependentWork();
+    }
 
+    private void requireUsdPositions() {
         long expectedPosition = cluster.getMachine("ledger-usd-0").getStatus().position();
         scheduler.runFor(5 * SECOND);
         assertThat(cluster.context.findMachines(

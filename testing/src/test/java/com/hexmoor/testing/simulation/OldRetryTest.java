@@ -14,6 +14,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
@@ -106,9 +107,8 @@ class OldRetryTest {
     }
 
     @Test
-    @ExpectedFailure(FRESH_PROMISE)
     void retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer() {
-        EmptyIdCovers.installInterceptor(cluster);
+        EmptyIdCovers.restartWithVersion2Covers(cluster);
         checkDebitAfterRetry(2000, 0);
     }
 
@@ -128,6 +128,62 @@ class OldRetryTest {
                     .forEach(replica ->
                             network.block(gateway, replica.getConfig().index()));
             scheduler.schedule(SECOND, network::heal);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void gatewayThatReachesNoReplicaAdmitsFreshRandomIds(boolean isRestarted) {
+        fillArchive(false);
+        SimulatedMachine gateway = cluster.getMachine("gateway-0");
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(0))
+                .forEach(replica -> network.block(
+                        gateway.getConfig().index(), replica.getConfig().index()));
+        if (isRestarted) {
+            gateway.crash();
+            gateway.start(NodeFactory::createNode);
+            requireResults(submitFresh(1), 5 * SECOND);
+        }
+
+        for (int round = 0; round < 15; round++) {
+            requireResults(submitFresh(20), SECOND / 2);
+            scheduler.runFor(SECOND);
+        }
+        requireResults(submitOperations(createTransfers(1, 20)), SECOND);
+        network.heal();
+        assertThat(countLoggedDuplicates()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {150, 700})
+    void gatewayWithSlowLinksToTheReplicasAdmitsFreshRandomIds(long delayMillis) {
+        fillArchive(false);
+        int gateway = cluster.getMachine("gateway-0").getConfig().index();
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        cluster.context
+                .findMachines(
+                        node -> node.role() == Role.RELAY || !node.ledgers().isEmpty())
+                .forEach(peer ->
+                        network.setRouteDelayNanos(gateway, peer.getConfig().index(), delayMillis * MILLISECOND));
+
+        requireResults(submitFresh(20), (delayMillis + 100) * MILLISECOND);
+    }
+
+    @Test
+    void gatewayWithoutIntervalsSequencesNoUnansweredRetry() {
+        checkDebitAfterRetry(2000, 0, () -> {
+            archive.setFailureProbability(1);
+            SimulatedMachine gateway = cluster.getMachine("gateway-0");
+            gateway.crash();
+            SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+            cluster.context
+                    .findMachines(node -> !node.ledgers().isEmpty())
+                    .forEach(replica -> network.block(
+                            gateway.getConfig().index(), replica.getConfig().index()));
+            gateway.start(NodeFactory::createNode);
+            scheduler.schedule(3 * SECOND, network::heal);
         });
     }
 
@@ -228,7 +284,6 @@ class OldRetryTest {
     }
 
     @Test
-    @ExpectedFailure(RESULT_PROMISE)
     void overtakenConflictGetsItsResult() {
         assertThat(submitArchivedIdOnce(2, true).code()).isEqualTo(ResultCode.ID_CONFLICT);
     }

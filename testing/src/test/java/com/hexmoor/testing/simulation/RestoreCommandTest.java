@@ -7,6 +7,7 @@ import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterToml;
+import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.storage.archive.RestoreSource;
@@ -189,6 +190,15 @@ class RestoreCommandTest {
     }
 
     @Test
+    void lostLastTailIsReportedWithoutTheEndPosition() throws IOException {
+        Files.delete(getOldPath(listKeys("ledgers/USD/tails/.*").getLast()));
+        Files.delete(getOldPath("ledgers/USD/end-position"));
+
+        assertThat(runRestore(0, "old", "first"))
+                .contains("the old log reached at least position " + position + ", but the archived history of USD");
+    }
+
+    @Test
     void heapThatIsTooSmallForTheAccountsIsRefused() throws IOException {
         var cluster = new StartedCluster(Map.of("archive_url", "file:/archive", "common_checkpoint_positions", "4096"));
         RestoredBackupTest.commitOperations(
@@ -198,12 +208,7 @@ class RestoreCommandTest {
                         .<LedgerOperation>mapToObj(account -> new AccountOpening("USD", account, 0, 0))
                         .toList());
         cluster.context.getScheduler().runFor(TimeUnit.MINUTES.toNanos(1));
-        for (Map.Entry<String, byte[]> object :
-                cluster.context.getCluster().getArchive().getObjects().entrySet()) {
-            Path file = directory.resolve("large/" + OLD_ID + "/" + object.getKey());
-            Files.createDirectories(file.getParent());
-            Files.write(file, object.getValue());
-        }
+        writeArchive("large", cluster.context.getCluster().getArchive().getObjects());
 
         assertThat(runRestore(1, "large", "first", "--set=id_memory_percent=68", "--set=heap_mebibytes=16"))
                 .contains("need a heap of at least 32 MiB");
@@ -256,6 +261,32 @@ class RestoreCommandTest {
         assertThat(runRestore(0, "old", "second", "--accept-data-loss")).contains("restored at position");
     }
 
+    @Test
+    void addedLedgerWithoutItsFirstSegmentIsLeftOutWithConsent() throws IOException {
+        var cluster = new DamageCluster(RestoredBackupTest.SETTINGS);
+        cluster.commitTransfers("USD", 100);
+        long expectedPosition = cluster.started.getDecidedPosition();
+        new Reconfiguration(cluster.context, cluster.started.workload, 1)
+                .changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+        cluster.runFor(10);
+        RestoredBackupTest.commitOperations(
+                cluster.context,
+                new Workload(cluster.context),
+                LongStream.range(4_000_000, 4_001_000)
+                        .<LedgerOperation>mapToObj(account -> new AccountOpening("CHF", account, 0, 0))
+                        .toList());
+        Map<String, byte[]> objects = cluster.context.getCluster().getArchive().getObjects();
+        String key = "ledgers/CHF/history/00000000/0000000000000000.segment";
+        assertThat(objects.remove(key)).isNotNull();
+        objects.keySet().removeIf(name -> name.startsWith("ledgers/CHF/snapshots/"));
+        writeArchive("added", objects);
+
+        assertThat(runRestore(1, "added", "first")).contains(key, "--accept-data-loss");
+        assertThat(runRestore(0, "added", "first", "--accept-data-loss"))
+                .contains(
+                        "restored at position " + expectedPosition + "\n", "[CHF] were added after", "no longer needs");
+    }
+
     /** Another receipt has the same effect as another ledger's segment with this one's number and positions. */
     @ParameterizedTest
     @ValueSource(ints = {0, -2})
@@ -293,6 +324,14 @@ class RestoreCommandTest {
                     .hasSizeGreaterThan(20)
                     .allSatisfy(entry -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
                             .isEqualTo(Files.isDirectory(entry) ? "rwxrwx---" : "rw-r-----"));
+        }
+    }
+
+    private void writeArchive(String storeName, Map<String, byte[]> objects) throws IOException {
+        for (Map.Entry<String, byte[]> object : objects.entrySet()) {
+            Path file = directory.resolve(storeName + "/" + OLD_ID + "/" + object.getKey());
+            Files.createDirectories(file.getParent());
+            Files.write(file, object.getValue());
         }
     }
 

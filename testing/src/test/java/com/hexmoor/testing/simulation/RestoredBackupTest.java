@@ -2,6 +2,7 @@ package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
@@ -12,12 +13,14 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoredArchive;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +82,51 @@ class RestoredBackupTest {
         oldArchive.setFailureProbability(0);
         assertThat(new FinalAudit(restored, new Workload(restored).getAdmin()).readLog())
                 .isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedFailure("is unreadable after position")
+    void snapshotAtTheRestoredPositionNeedsNoEarlierSegment() {
+        List<LedgerOperation> transfers = createTransfers(Math.toIntExact(2048 - old.started.getDecidedPosition()));
+        commitOperations(old.context, old.started.workload, transfers);
+        old.runFor(10);
+        assertThat(oldArchive.list("ledgers/USD/snapshots/", "", 10).getLast()).startsWith("%016x".formatted(2048));
+        String key = new ArchivedHistory(oldArchive, "USD")
+                .getSegmentKey(new ArchivedHistory(oldArchive, "USD").countSegments(1500));
+        byte[] segment = oldArchive.getObjects().remove(key);
+
+        assertThatCode(this::restoreCluster).doesNotThrowAnyException();
+        SimulationContext restored = restoreCluster();
+        oldArchive.getObjects().put(key, segment);
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+
+        var workload = new Workload(restored);
+        commitOperations(restored, workload, createTransfers(300));
+        commitOperations(restored, workload, List.of(transfers.getLast()));
+        List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
+        assertThat(log).hasSize(2349);
+        assertThat(log.getLast().result().duplicate()).isTrue();
+    }
+
+    /** A paused replica can overwrite the record with an older one. */
+    @Test
+    void outdatedLostOrDamagedEndPositionIsRewrittenOnAnIdleCluster() {
+        String key = "ledgers/USD/end-position";
+        commitOperations(old.context, old.started.workload, createTransfers(10));
+        byte[] outdated = oldArchive.readAll(key);
+        commitOperations(old.context, old.started.workload, createTransfers(10));
+        byte[] expected = oldArchive.readAll(key);
+        assertThat(expected).isNotEqualTo(outdated);
+
+        for (Runnable damageRecord : List.<Runnable>of(
+                () -> oldArchive.getObjects().put(key, outdated),
+                () -> oldArchive.getObjects().put(key, new byte[20]),
+                () -> oldArchive.delete(key))) {
+            damageRecord.run();
+            old.runFor(1);
+            assertThat(oldArchive.readAll(key)).isEqualTo(expected);
+        }
     }
 
     @Test

@@ -31,7 +31,7 @@ class SimulationTest {
             longs = {
                 122823, 126228, 652305, 657677, 902961, 957032, 2002597, 4004142, 4013312, 4040651, 4042950, 5008617,
                 6210998, 7020694, 7080477, 10003057, 10003922, 10004316, 10045103, 24000417, 25021952, 70000989,
-                70002039, 91004830, 92003707, 92039191
+                70002039, 91004830, 91014569, 92003707, 92039191
             })
     void formerlyFailingSeedKeepsEveryPromise(long seed) {
         assertThatCode(new Simulation(seed, null, Map.of())::run).doesNotThrowAnyException();

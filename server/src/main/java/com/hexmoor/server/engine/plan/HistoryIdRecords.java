@@ -24,6 +24,11 @@ public final class HistoryIdRecords implements IdRecords {
         }
 
         @Override
+        public long findLostRangeEnd(long position) {
+            return scanner.findLostSegmentEnd(position);
+        }
+
+        @Override
         public boolean isOnDisk(long position) {
             return position > scanner.getLocalPosition() && position <= scanner.getWrittenPosition();
         }

@@ -2,24 +2,23 @@ package com.hexmoor.server.engine.state;
 
 import com.hexmoor.server.graph.BalanceObserver;
 import com.hexmoor.server.graph.DependencyGraph;
-import com.hexmoor.server.graph.QueuePool;
 import java.util.Arrays;
 
 /**
  * Follows the accounts that have undecided operations at one position, until those are decided. An account with a queue gets a
  * balance read. The table's balance of any other one is exact but for its legs that are rejected later, so it needs no queue.
+ * A queue that holds only clients' reads counts as none, because a read here would keep it after those are cancelled.
  */
 abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.LegObserver {
     /** Sorted. */
     final long[] queuedAccounts;
 
-    private final QueuePool queues;
     private int waitingAccountCount;
     private long waitingLegCount;
 
     UndecidedAccounts(Accounts accounts, DependencyGraph graph) {
         graph.resolveDecidedChecks();
-        queues = accounts.queues;
+        accounts.sums.storeReadQueueBalances();
         queuedAccounts = accounts.sums.listAccounts(true);
         waitingAccountCount = queuedAccounts.length;
         waitingLegCount = accounts.sums.countLegsWithoutQueue();
@@ -39,7 +38,6 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
         if (waitingLegCount > 0) {
             graph.observeLoggedLegs(this);
         }
-        queues.changeCaptureReadCount(queuedAccounts.length);
         for (long account : queuedAccounts) {
             accounts.observe(account, this, 0);
         }
@@ -50,9 +48,13 @@ abstract class UndecidedAccounts implements BalanceObserver, DependencyGraph.Leg
     }
 
     @Override
+    public final boolean isCapture() {
+        return true;
+    }
+
+    @Override
     public final void onBalance(long itemId, long account, long balance, long overdraftLimit, int state) {
         onQueuedAccount(account, balance, overdraftLimit, state);
-        queues.changeCaptureReadCount(-1);
         waitingAccountCount--;
         completeIfDecided();
     }

@@ -16,6 +16,10 @@ final class ArchivedIds {
     /** False from the start of a gateway with an archive until it has a cover, or a report that it needs none. */
     private boolean isCoverKnown;
 
+    /** The reports and covers of an earlier release omit unordered ids. An upgraded replica has every id outside its cover. */
+    private boolean hasUpgradedReplica;
+
+    private int unansweredFetchCount;
     private long nextFetchNanos;
 
     ArchivedIds(boolean hasArchive) {
@@ -24,7 +28,10 @@ final class ArchivedIds {
 
     void applyHealth(ClusterHealth.Ledger health) {
         status = health.load().ids();
-        if (status.coverPosition() == 0 && health.available() && !health.load().equals(ClusterHealth.Load.NONE)) {
+        if (hasUpgradedReplica
+                && status.coverPosition() == 0
+                && health.available()
+                && !health.load().equals(ClusterHealth.Load.NONE)) {
             cover = IdCover.EMPTY;
             isCoverKnown = true;
         }
@@ -39,25 +46,33 @@ final class ArchivedIds {
     }
 
     boolean coversId(long domain, long high, long low) {
-        return cover.intervals().contains(domain, high, low);
+        return !isCoverKnown || cover.intervals().contains(domain, high, low);
     }
 
-    /** The cover from a replica of an earlier release lacks the unordered ids, so every id counts during an outage. */
+    /** A replica of an earlier release may have deleted more than the cover has, so every id counts during an outage. */
     boolean mayNeedArchive(long domain, long high, long low) {
-        return !isCoverKnown || status.isArchiveStalled() || coversId(domain, high, low);
+        return status.isArchiveStalled() || coversId(domain, high, low);
     }
 
     /** Returns whether the caller must request the intervals now. */
     boolean startFetchIfDue(long nowNanos) {
         boolean isDue =
-                status.coverPosition() > 0 && status.coverPosition() != cover.position() && nowNanos >= nextFetchNanos;
+                (!hasUpgradedReplica || (status.coverPosition() > 0 && status.coverPosition() != cover.position()))
+                        && nowNanos >= nextFetchNanos;
+        unansweredFetchCount += isDue ? 1 : 0;
         nextFetchNanos = isDue ? nowNanos + FETCH_INTERVAL_NANOS : nextFetchNanos;
         return isDue;
+    }
+
+    boolean wasPreviousFetchUnanswered() {
+        return unansweredFetchCount > 1;
     }
 
     /** The reported position is the highest of the live replicas, so it can also fall. */
     void onIntervals(ByteReader message) {
         IdCover received = IdCover.decode(message);
+        unansweredFetchCount = 0;
+        hasUpgradedReplica |= received.position() != IdCover.UNKNOWN_POSITION;
         boolean isReported = received.position() > 0 && received.position() == status.coverPosition();
         if (isReported || received.position() > cover.position()) {
             cover = received;

@@ -27,7 +27,7 @@ public final class RetryLookup {
     long pendingBits;
     long archiveBits;
 
-    /** Likewise, the ledgers whose intervals of archived ids contain the id. */
+    /** Likewise, the ledgers whose intervals of archived ids contain the id, or are unknown. */
     long coveredBits;
 
     State state = State.SEARCHING;

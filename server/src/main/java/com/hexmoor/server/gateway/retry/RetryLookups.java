@@ -11,6 +11,7 @@ import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.engine.rules.IdKeys;
 import com.hexmoor.server.gateway.retry.RetryLookup.State;
+import com.hexmoor.server.runtime.ForwardedLink;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's side of the {@link RetryProtocol}. A sequenced retry costs a cold check on every replica of each of its
@@ -38,6 +40,7 @@ public final class RetryLookups {
     /** A packet to another machine, and its reply, each cost about half of this in CPU time. */
     private static final long SEND_INTERVAL_NANOS_PER_NODE = 200_000;
 
+    private static final int NO_REPLICA = -1;
     private static final long CHECK_INTERVAL_NANOS = 3_000_000;
     private static final long STATUS_INTERVAL_NANOS = 20_000_000;
     private static final long SILENCE_TIMEOUT_NANOS = 100_000_000;
@@ -45,11 +48,26 @@ public final class RetryLookups {
     private static final long PREFERENCE_NANOS = 10_000_000_000L;
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    /** How long a lookup that would be refused waits for a late reply, after its last route. */
+    private static final long LATE_REPLY_NANOS = 500_000_000;
+
+    /** How long a silent request can still be answered. It outlasts the other routes and LATE_REPLY_NANOS. */
+    private static final long SILENT_REQUEST_NANOS = 1_500_000_000;
+
     /** A longer wait for the archive shows that it is slow or down. */
     private static final long ARCHIVE_TIMEOUT_NANOS = 1_000_000_000;
 
     /** A principal's half is 6,000 lookups, which keep the replicas busy without a long queue. */
     private static final long MAX_SEARCHING_BYTES = 2 << 20;
+
+    @FunctionalInterface
+    public interface RelayLinks {
+        /** Returns the link to the relay that serves ledger in zone. */
+        Link getLink(int zone, int ledger);
+    }
+
+    /** A replica, reached directly or through its relay. */
+    private record Route(NodeConfig replica, boolean isForwarded) {}
 
     private static final class Ledger {
         final ArchivedIds archivedIds;
@@ -57,8 +75,10 @@ public final class RetryLookups {
         List<NodeConfig> replicas = List.of();
         int fetchCount;
 
-        // The replica that answered after another had failed.
-        int preferredNode;
+        // The route that answered after another had failed.
+        @Nullable
+        Route preferredRoute;
+
         long preferenceEndNanos;
 
         Ledger(boolean hasArchive) {
@@ -69,17 +89,22 @@ public final class RetryLookups {
     /** The lookups that one replica is asked, and the replicas to ask after it. */
     private static final class Request {
         final List<RetryLookup> lookups;
-        final List<NodeConfig> replicas;
+
+        /** Shared with the successors. A silent replica is added again as a forwarded route. */
+        final List<Route> replicas;
+
         final int replicaIndex;
         final int ledger;
         long timeoutNanos;
         long hedgeNanos = Long.MAX_VALUE;
         boolean hasSuccessor;
+        boolean isSilent;
+        boolean hasAnsweredLookup;
 
         /** Whether this replica or an earlier one was too busy for some of the lookups. */
         boolean wasRejected;
 
-        Request(int ledger, List<RetryLookup> lookups, List<NodeConfig> replicas, int replicaIndex) {
+        Request(int ledger, List<RetryLookup> lookups, List<Route> replicas, int replicaIndex) {
             this.ledger = ledger;
             this.lookups = lookups;
             this.replicas = replicas;
@@ -90,6 +115,7 @@ public final class RetryLookups {
     private final NodeRuntime runtime;
     private final IntFunction<ClusterHealth.Ledger> getHealth;
     private final PeerLinks links;
+    private final RelayLinks relayLinks;
     private final long maxArchivedBytes;
     private final List<Ledger> ledgers = new ArrayList<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
@@ -107,7 +133,8 @@ public final class RetryLookups {
     private long lookupCount;
     private long duplicateCount;
 
-    public RetryLookups(NodeRuntime runtime, IntFunction<ClusterHealth.Ledger> getHealth) {
+    public RetryLookups(NodeRuntime runtime, IntFunction<ClusterHealth.Ledger> getHealth, RelayLinks relayLinks) {
+        this.relayLinks = relayLinks;
         this.runtime = runtime;
         this.getHealth = getHealth;
         links = new PeerLinks(runtime);
@@ -185,7 +212,7 @@ public final class RetryLookups {
             return;
         }
         long nowNanos = runtime.getNanoTime();
-        request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
+        request.timeoutNanos = Math.max(request.timeoutNanos, nowNanos + SILENCE_TIMEOUT_NANOS);
         boolean isLast = message.readBoolean();
         while (message.hasRemaining()) {
             applyStatus(request, request.lookups.get(message.readVarintAsInt()), message, nowNanos);
@@ -195,9 +222,12 @@ public final class RetryLookups {
         }
         requests.remove(requestId);
         // A hedge says nothing about the first replica's files.
-        if (!askNextReplica(request, nowNanos) && request.replicaIndex > 0 && !isArchiveStalled(request.ledger)) {
+        if (!askNextReplica(request, nowNanos)
+                && request.replicaIndex > 0
+                && request.hasAnsweredLookup
+                && (request.replicas.get(request.replicaIndex).isForwarded || !isArchiveStalled(request.ledger))) {
             Ledger ledger = ledgers.get(request.ledger);
-            ledger.preferredNode = request.replicas.get(request.replicaIndex).index();
+            ledger.preferredRoute = request.replicas.get(request.replicaIndex);
             ledger.preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
         }
     }
@@ -218,8 +248,12 @@ public final class RetryLookups {
             List<Request> overdue = requests.values().stream()
                     .filter(request -> nowNanos >= Math.min(request.timeoutNanos, request.hedgeNanos))
                     .toList();
-            requests.values().removeIf(request -> nowNanos >= request.timeoutNanos);
-            overdue.forEach(request -> askNextReplica(request, nowNanos));
+            requests.values()
+                    .removeIf(request -> request.isSilent
+                            && (nowNanos >= request.timeoutNanos
+                                    || request.lookups.stream()
+                                            .noneMatch(lookup -> lookup.awaitsLedger(request.ledger))));
+            overdue.forEach(request -> handleOverdue(request, nowNanos));
         }
         if (hasUnsent && nowNanos >= nextSendNanos) {
             askedNodes.clear();
@@ -257,15 +291,32 @@ public final class RetryLookups {
                 int node = health.liveNodes()
                         .get(Math.floorMod(
                                 ledger.fetchCount++, health.liveNodes().size()));
-                links.getLink(node)
-                        .send(out.clear()
-                                .writeByte(MessageType.FETCH_ID_INTERVALS)
-                                .writeVarint(index));
+                out.clear().writeByte(MessageType.FETCH_ID_INTERVALS).writeVarint(index);
+                links.getLink(node).send(out);
+                Link forwarded = ledger.archivedIds.wasPreviousFetchUnanswered()
+                        ? findLink(new Route(runtime.getCluster().nodes().get(node), true), index)
+                        : null;
+                if (forwarded != null) {
+                    forwarded.send(out);
+                }
             }
         }
     }
 
-    private boolean isArchiveStalled(int ledger) {
+    /** Returns null if route cannot take a message now. */
+    private @Nullable Link findLink(Route route, int ledger) {
+        Link link = route.isForwarded
+                ? relayLinks.getLink(route.replica.zone(), ledger)
+                : links.getLink(route.replica.index());
+        if (!link.isOpen()
+                || link.getQueuedBytes() > MAX_QUEUED_BYTES
+                || (route.isForwarded && runtime.getProtocolVersion(link) < ForwardedLink.PROTOCOL_VERSION)) {
+            return null;
+        }
+        return route.isForwarded ? new ForwardedLink(link, route.replica.index()) : link;
+    }
+
+    public boolean isArchiveStalled(int ledger) {
         return ledgers.get(ledger).archivedIds.isArchiveStalled();
     }
 
@@ -285,22 +336,67 @@ public final class RetryLookups {
         }
     }
 
-    private List<NodeConfig> rankReplicas(int ledgerIndex, long nowNanos) {
+    private List<Route> rankReplicas(int ledgerIndex, long nowNanos) {
         Ledger ledger = ledgers.get(ledgerIndex);
-        int preferredNode = nowNanos < ledger.preferenceEndNanos ? ledger.preferredNode : -1;
+        Route preferred = nowNanos < ledger.preferenceEndNanos ? ledger.preferredRoute : null;
         List<Integer> liveNodes = getHealth.apply(ledgerIndex).liveNodes();
-        List<NodeConfig> replicas = new ArrayList<>(ledger.replicas.size());
+        List<Route> replicas = new ArrayList<>(ledger.replicas.size());
         for (NodeConfig node : ledger.replicas) {
             if (liveNodes.contains(node.index())) {
-                replicas.add(node.index() == preferredNode ? 0 : replicas.size(), node);
+                replicas.add(new Route(node, false));
             }
+        }
+        if (preferred != null && liveNodes.contains(preferred.replica.index())) {
+            replicas.remove(preferred);
+            replicas.addFirst(preferred);
         }
         return replicas;
     }
 
+    private void handleOverdue(Request request, long nowNanos) {
+        if (request.replicaIndex == NO_REPLICA) {
+            request.lookups.stream()
+                    .filter(lookup -> lookup.awaitsLedger(request.ledger))
+                    .forEach(lookup -> handleUnanswered(request, lookup));
+            return;
+        }
+        request.hedgeNanos = Long.MAX_VALUE;
+        if (nowNanos >= request.timeoutNanos) {
+            request.isSilent = true;
+            request.timeoutNanos = nowNanos + SILENT_REQUEST_NANOS;
+            var forwarded = new Route(request.replicas.get(request.replicaIndex).replica, true);
+            if (!request.replicas.contains(forwarded)) {
+                request.replicas.add(forwarded);
+            }
+        }
+        askNextReplica(request, nowNanos);
+    }
+
+    /** Ends the lookups of a request that has no route left. If one was silent, those of archived ids first wait for its reply. */
+    private void awaitLateReplies(Request request, long nowNanos) {
+        boolean mayGetReply = !request.wasRejected
+                && getHealth.apply(request.ledger).available()
+                && request.replicas.stream().anyMatch(Route::isForwarded);
+        var waiting = new Request(request.ledger, new ArrayList<>(), List.of(), NO_REPLICA);
+        for (RetryLookup lookup : request.lookups) {
+            if (mayGetReply
+                    && !lookup.needsArchive()
+                    && (lookup.coveredBits & lookup.getLedgerBit(request.ledger)) != 0) {
+                waiting.lookups.add(lookup);
+            } else {
+                handleUnanswered(request, lookup);
+            }
+        }
+        if (!waiting.lookups.isEmpty()) {
+            waiting.isSilent = true;
+            waiting.timeoutNanos = nowNanos + LATE_REPLY_NANOS;
+            requests.put(++lastRequestId, waiting);
+        }
+    }
+
     private void sendRequest(Request request, long nowNanos) {
         if (request.replicaIndex == request.replicas.size()) {
-            request.lookups.forEach(lookup -> handleUnanswered(request, lookup));
+            awaitLateReplies(request, nowNanos);
             return;
         }
         out.clear()
@@ -309,8 +405,8 @@ public final class RetryLookups {
                 .writeVarint(++lastRequestId);
         request.lookups.forEach(lookup -> out.writeSizedBytes(lookup.payload));
         requests.put(lastRequestId, request);
-        Link link = links.getLink(request.replicas.get(request.replicaIndex).index());
-        if (link.isOpen() && link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+        Link link = findLink(request.replicas.get(request.replicaIndex), request.ledger);
+        if (link != null) {
             request.timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
             // During an outage fresh transfers wait for lookups, and one slow replica must not delay them.
             request.hedgeNanos =
@@ -368,6 +464,7 @@ public final class RetryLookups {
             return;
         }
         long ledgerBit = lookup.getLedgerBit(request.ledger);
+        request.hasAnsweredLookup = true;
         if ((lookup.archiveBits & ledgerBit) != 0
                 && (status == RetryProtocol.ADMIT || status == RetryProtocol.DUPLICATE)) {
             isArchiveSlow = nowNanos - lookup.archiveStartNanos > ARCHIVE_TIMEOUT_NANOS;

@@ -6,6 +6,7 @@ import com.hexmoor.server.sequencer.RestoredState;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
+import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -40,26 +41,37 @@ public final class ClusterBackup {
     private final long lastKnownPosition;
 
     public ClusterBackup(Archive source) {
-        this(source, ClusterBackup::mapSerially, null);
+        this(source, ClusterBackup::mapSerially, List.of());
     }
 
-    /** The position does not pass knownLoss, which an earlier attempt has thrown. */
-    public ClusterBackup(Archive source, Mapper mapper, @Nullable LostHistoryException knownLoss) {
+    /** The position does not pass knownLosses, which earlier attempts have thrown, or the creation of a ledger whose first records are lost. */
+    public ClusterBackup(Archive source, Mapper mapper, List<LostHistoryException> knownLosses) {
         this.mapper = mapper;
         state = ArchivedState.read(source, damage::add);
         List<String> codes = state.layout().ledgers();
         List<LedgerBackup> listed = mapper.mapItems(codes, code -> new LedgerBackup(source, codes.indexOf(code), code));
-        List<ArchivedHistory.Extent> listedExtents = mapper.mapItems(listed, LedgerBackup::findExtent);
+        List<ArchivedHistory.Extent> listedExtents = new ArrayList<>(mapper.mapItems(listed, LedgerBackup::findExtent));
+        for (LostHistoryException loss : knownLosses) {
+            if (loss.lastPosition == 0) {
+                int index = codes.indexOf(loss.ledgerCode);
+                listedExtents.set(
+                        index,
+                        new ArchivedHistory.Extent(
+                                LogCursor.START, listedExtents.get(index).listedPosition(), loss.getMessage()));
+            }
+        }
         List<ArchivedHistory.Extent> extents = listedExtents.stream()
                 .takeWhile(extent -> extent.end().position() > 0)
                 .toList();
         List<LedgerBackup> known = listed.subList(0, extents.size());
         long completePosition =
                 extents.stream().mapToLong(extent -> extent.end().position()).reduce(state.position(), Math::min);
-        if (knownLoss != null && knownLoss.lastPosition < completePosition) {
-            completePosition = knownLoss.lastPosition;
-            damage.add(String.valueOf(knownLoss.getMessage()));
-            limitingLedgers.add(knownLoss.ledgerCode);
+        for (LostHistoryException loss : knownLosses.reversed()) {
+            if (loss.lastPosition > 0 && loss.lastPosition < completePosition) {
+                completePosition = loss.lastPosition;
+                damage.add(String.valueOf(loss.getMessage()));
+                limitingLedgers.add(loss.ledgerCode);
+            }
         }
         long listedPosition = extents.stream()
                 .mapToLong(ArchivedHistory.Extent::listedPosition)

@@ -14,7 +14,7 @@ public final class LostHistoryException extends IllegalArgumentException {
         this.lastPosition = lastPosition;
     }
 
-    public long getLastPosition() {
-        return lastPosition;
+    public boolean isSameLoss(LostHistoryException other) {
+        return ledgerCode.equals(other.ledgerCode) && lastPosition == other.lastPosition;
     }
 }

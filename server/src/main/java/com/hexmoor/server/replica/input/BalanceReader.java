@@ -3,6 +3,7 @@ package com.hexmoor.server.replica.input;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.graph.BalanceObserver;
+import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.query.UndoLog;
 import com.hexmoor.server.runtime.BackgroundQueue;
@@ -79,9 +80,23 @@ public final class BalanceReader {
         this.history = history;
     }
 
-    /** Returns the most that the waiting reads add to the engine's estimate of its heap. */
+    /** Returns what the waiting reads add to the engine's estimate of its heap. */
     long estimateWaitingBytes() {
-        return (long) waitingCount * QueuePool.WAITING_ENTRY_BYTES;
+        return (long) waitingCount * QueuePool.ENTRY_BYTES + estimateQueueBytes();
+    }
+
+    /**
+     * Returns the part of creditBytes that gateways may use. A leg behind a waiting read keeps the read's queue, which then counts as
+     * the operation's, although gateways charge a leg that cannot wait only for an entry.
+     */
+    long reserveQueueCredit(long creditBytes) {
+        int legBytes = DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES;
+        return Math.max(
+                creditBytes - estimateQueueBytes(), creditBytes * legBytes / (legBytes + QueuePool.QUEUE_BYTES));
+    }
+
+    private long estimateQueueBytes() {
+        return (long) engine.getReadQueueCount() * QueuePool.QUEUE_BYTES;
     }
 
     void read(Request request) {

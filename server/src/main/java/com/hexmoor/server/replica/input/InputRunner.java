@@ -163,7 +163,8 @@ public final class InputRunner {
     public HeapCredit computeCredit() {
         long byteCount =
                 isStallSuspected && !memory.isSaturated() ? memory.getFreeGraphBytes() : memory.getCreditBytes();
-        return new HeapCredit(engine.getCursor().position(), byteCount, engine.getUndecidedCount() > 0);
+        return new HeapCredit(
+                engine.getCursor().position(), balances.reserveQueueCredit(byteCount), engine.getUndecidedCount() > 0);
     }
 
     /** Answers a PROBE_WAITS message, after its ledger. */

@@ -137,6 +137,11 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
         return true;
     }
 
+    /** Reads a segment or an id file, and returns whether it is damaged. Returns false for the objects whose loss readers tolerate. */
+    public static boolean isRequiredAndDamaged(Archive archive, String key) {
+        return InheritedObjects.isRequired(key) && !InheritedObjects.isIntact(archive, key);
+    }
+
     /** Records in target that it needs no more objects of the old archive. */
     public void completeCopy(Archive target) {
         new RestoreSource(url, clusterId, position, ledgers, true).write(target);
@@ -159,7 +164,7 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
     }
 
     /** Returns whether path is an inherited object, or a directory that may hold one. */
-    boolean isInherited(String path) {
+    public boolean isInherited(String path) {
         Matcher parts = INHERITABLE_PATH.matcher(path);
         String name = path.substring(path.lastIndexOf('/') + 1);
         return parts.matches()

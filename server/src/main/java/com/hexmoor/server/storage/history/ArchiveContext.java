@@ -31,9 +31,6 @@ final class ArchiveContext {
     long failureCount;
     long damagedObjectCount;
 
-    /** Whether an object that the archive lacks may still arrive from a previous store. */
-    boolean isCopyPending;
-
     private long nextLogNanos;
 
     ArchiveContext(NodeRuntime runtime, int ledger, History history, ArchivedHistory archive) {
@@ -71,7 +68,7 @@ final class ArchiveContext {
 
     /** Reports an object of which this replica has no copy. */
     void reportDamagedObject(String key) {
-        if (isCopyPending) {
+        if (store.isCopyPending.test(key)) {
             return;
         }
         damagedObjectCount++;

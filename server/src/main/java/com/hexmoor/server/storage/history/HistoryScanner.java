@@ -154,6 +154,11 @@ public final class HistoryScanner {
         return range;
     }
 
+    /** See {@link SegmentStore#findLostSegmentEnd}. */
+    public long findLostSegmentEnd(long position) {
+        return store.findLostSegmentEnd(position);
+    }
+
     public SegmentRange readSegmentRange(long segmentNumber) {
         return store.catalog.readRange(segmentNumber);
     }

@@ -7,12 +7,18 @@ import com.hexmoor.server.storage.ArchivedIdFiles;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchiveUrlRecord.PreviousStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * After a change of archive_url, copies the objects that the new store lacks from the previous one, because the replica may
- * have deleted their local files. It omits objects after the replica's position at the change, which may be of an abandoned log.
+ * After a change of archive_url, copies the objects that are missing or damaged in the new store from the previous one,
+ * because the replica may have deleted their local files.
+ * It omits objects after the replica's position at the change, which may be of an abandoned log.
  */
 final class PreviousStoreCopier {
     private final ArchiveContext context;
@@ -20,6 +26,11 @@ final class PreviousStoreCopier {
     private final BackgroundQueue queue;
     private final String url;
     private final List<PreviousStore> previousStores = new ArrayList<>();
+
+    // Only the queue uses these. A failed attempt keeps them, so that the next does not read the whole store again.
+    private final Map<PreviousStore, String> lastVerifiedKeys = new HashMap<>();
+    private final Set<String> damagedTargetKeys = new TreeSet<>();
+
     private long nextAttemptNanos;
     private boolean hasFailed;
 
@@ -38,7 +49,7 @@ final class PreviousStoreCopier {
         if (stored == null || !stored.url().equals(url)) {
             writeRecord();
         }
-        context.isCopyPending = !previousStores.isEmpty();
+        publishPendingCopies();
     }
 
     /** Returns the text that follows the ledger's code, or null if the replica needs no previous store. */
@@ -76,10 +87,39 @@ final class PreviousStoreCopier {
     private void finishCopy(List<String> damagedKeys) {
         previousStores.removeFirst();
         writeRecord();
-        context.isCopyPending = !previousStores.isEmpty();
+        publishPendingCopies();
         damagedKeys.forEach(context::reportDamagedObject);
         hasFailed = false;
         nextAttemptNanos = 0;
+    }
+
+    private void publishPendingCopies() {
+        List<RestoreSource> selections =
+                previousStores.stream().map(this::selectObjects).toList();
+        context.store.isCopyPending = key -> selections.stream().anyMatch(selection -> selection.isInherited(key));
+    }
+
+    private RestoreSource selectObjects(PreviousStore store) {
+        var extent = new RestoreSource.LedgerExtent(context.ledgerCode, store.segmentCount(), store.position());
+        return new RestoreSource(
+                store.url(), context.runtime.getCluster().clusterId(), store.position(), List.of(extent), false);
+    }
+
+    /** An operator's interrupted copy can have left part of an object. The segments and id files are listed in key order. */
+    private void verifyTarget(PreviousStore store, Archive target) {
+        String startAfter = lastVerifiedKeys.getOrDefault(store, "");
+        selectObjects(store)
+                .listKeys(target)
+                .filter(key -> key.compareTo(startAfter) > 0)
+                .forEach(key -> {
+                    if (RestoreSource.isRequiredAndDamaged(target, key)) {
+                        damagedTargetKeys.add(key);
+                    }
+                    lastVerifiedKeys.merge(store, key, BinaryOperator.maxBy(String::compareTo));
+                });
+        // A sibling or the operator may have replaced one, or only the response was damaged.
+        damagedTargetKeys.removeIf(
+                key -> target.getSize(key) == Archive.ABSENT || !RestoreSource.isRequiredAndDamaged(target, key));
     }
 
     private void writeRecord() {
@@ -89,9 +129,8 @@ final class PreviousStoreCopier {
     /** Returns the keys of the objects that are damaged in store. It blocks. */
     private List<String> copyStore(PreviousStore store, List<String> idRootNames) {
         Archive target = context.archive.objects;
-        var extent = new RestoreSource.LedgerExtent(context.ledgerCode, store.segmentCount(), store.position());
-        var selection = new RestoreSource(
-                store.url(), context.runtime.getCluster().clusterId(), store.position(), List.of(extent), false);
+        RestoreSource selection = selectObjects(store);
+        RestoreSource.LedgerExtent extent = selection.ledgers().getFirst();
         var damagedKeys = new ArrayList<String>();
         target.verifyPermanentCopy(() -> {
             Archive source = context.runtime.openArchive(store.url());
@@ -104,12 +143,23 @@ final class PreviousStoreCopier {
                 if (!selection.listMissingSegments(target, extent).isEmpty() || lacksIdFile(target, idRootNames)) {
                     throw unavailable;
                 }
+                verifyTarget(store, target);
+                if (damagedTargetKeys.stream().anyMatch(selection::isInherited)) {
+                    throw unavailable;
+                }
                 return true;
             }
             if (hasSameOwner) {
                 selection
                         .listMissingKeys(source, target)
                         .filter(key -> !RestoreSource.copyObject(key, source, target))
+                        .forEach(damagedKeys::add);
+                // This takes longest, and queries need the missing objects meanwhile.
+                verifyTarget(store, target);
+                damagedTargetKeys.stream()
+                        .filter(key -> selection.isInherited(key) && !damagedKeys.contains(key))
+                        .filter(key ->
+                                source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
                         .forEach(damagedKeys::add);
             }
             return true;

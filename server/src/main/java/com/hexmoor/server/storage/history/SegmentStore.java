@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.MalformedDataException;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
@@ -9,9 +10,12 @@ import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,10 @@ final class SegmentStore {
     final HistoryDirectory directory;
     final SegmentCatalog catalog;
     final @Nullable ArchivedHistory archive;
+
+    /** Whether the object with a key may still arrive from a previous store. */
+    volatile Predicate<String> isCopyPending = _ -> false;
+
     final int archiveReadAheadBytes;
 
     /** The marks of the active segment, and later ones. */
@@ -161,6 +169,27 @@ final class SegmentStore {
             fromNumber = position > prefix.lastPosition() ? prefix.segmentCount() : fromNumber;
         }
         return catalog.findFirst(fromNumber, toNumber, sealed, range -> range.lastPosition() >= position);
+    }
+
+    /**
+     * Returns the last position of the segment that held position if that segment is lost, and otherwise 0. It is lost if its
+     * file is deleted, a permanent store answers that it lacks the object, and no other store is expected to supply it.
+     */
+    long findLostSegmentEnd(long position) {
+        long deletedCount = deleted.segmentCount();
+        // The footer of a lost segment cannot confirm its hint.
+        LongFunction<SegmentRange> readRange =
+                number -> Objects.requireNonNullElseGet(catalog.findHint(number), () -> catalog.readRange(number));
+        long number = SegmentRange.findFirst(0, deletedCount, readRange, range -> range.lastPosition() >= position);
+        if (archive == null || number == deletedCount) {
+            return 0;
+        }
+        Archive objects = archive.objects;
+        String key = archive.getSegmentKey(number);
+        boolean isLost = !isCopyPending.test(key)
+                && !objects.isInherited(key)
+                && objects.verifyPermanentCopy(() -> objects.getSize(key) == Archive.ABSENT);
+        return isLost ? readRange.apply(number).lastPosition() : 0;
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */

@@ -65,29 +65,31 @@ final class IdArchive {
         return archive.readAll(getKey(name));
     }
 
-    /** Returns whether the archive now holds a verified copy, on which, for a partition, two replicas agree. */
+    /** Returns whether the archive now holds a verified copy, on which, for a partition, two replicas agree. A provisional store does not count. */
     boolean confirmUpload(SealedName name, int waitedRoundCount) {
         boolean mayUpload = waitedRoundCount >= replicaRank * UPLOAD_DELAY_ROUNDS;
-        return tryWithFile(directory.openFile(name.text()), file -> {
-            if (!name.isPartition()) {
-                return verifyObject(name, file);
-            }
-            ArchiveReceipts.State state = receipts.advance(getKey(name), file.handle, () -> {
-                if (mayUpload) {
-                    checkFile(name, file);
-                }
-                return mayUpload;
-            });
-            if (state == ArchiveReceipts.State.CONFLICT) {
-                checkFile(name, file);
-            }
-            if (state == ArchiveReceipts.State.PENDING && mayUpload) {
-                pendingNames.add(name);
-            } else {
-                pendingNames.remove(name);
-            }
-            return state == ArchiveReceipts.State.CONFIRMED;
-        });
+        return tryWithFile(
+                directory.openFile(name.text()),
+                file -> archive.verifyPermanentCopy(() -> {
+                    if (!name.isPartition()) {
+                        return verifyObject(name, file);
+                    }
+                    ArchiveReceipts.State state = receipts.advance(getKey(name), file.handle, () -> {
+                        if (mayUpload) {
+                            checkFile(name, file);
+                        }
+                        return mayUpload;
+                    });
+                    if (state == ArchiveReceipts.State.CONFLICT) {
+                        checkFile(name, file);
+                    }
+                    if (state == ArchiveReceipts.State.PENDING && mayUpload) {
+                        pendingNames.add(name);
+                    } else {
+                        pendingNames.remove(name);
+                    }
+                    return state == ArchiveReceipts.State.CONFIRMED;
+                }));
     }
 
     /** Returns the number of uploaded partitions that wait only for a sibling. It does not block. */

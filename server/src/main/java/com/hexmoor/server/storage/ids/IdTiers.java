@@ -29,6 +29,9 @@ final class IdTiers {
     private final IdDirectory directory;
     private final IdRunJobs jobs;
     private final long minRunEntryCount;
+    /** The checksums that all {@link RepeatablePageReader}s may keep together. */
+    private final long maxChecksumCount;
+
     private long filterBitCount;
     /** By partition number. Their entries have tags. */
     private final TreeMap<Long, IdRunList> openPartitions = new TreeMap<>();
@@ -54,6 +57,7 @@ final class IdTiers {
         this.hotDomains = hotDomains;
         this.filterBitCount = filterBitCount;
         minRunEntryCount = limits.bufferEntryCount() / 16;
+        maxChecksumCount = Math.max(1 << 14, limits.filterBytes() / 32 / Integer.BYTES);
     }
 
     /** Changes the filter's size, which applies from the next change of the runs. */
@@ -68,6 +72,11 @@ final class IdTiers {
         version2Hot.openRuns(manifest.version2HotRuns, directory);
         version2Cold.openRuns(manifest.version2ColdRuns, directory);
         hasUnverifiedRuns = hasRunsWithoutFileId();
+        List<IdRun> unidentifiedRuns =
+                streamVersion2Runs().filter(run -> !run.layout().hasFileId()).toList();
+        int groupPageCount = Math.toIntExact(
+                Math.ceilDiv(IdRunList.countBytes(unidentifiedRuns), maxChecksumCount * IdLayout.PAGE_BYTES));
+        unidentifiedRuns.forEach(run -> run.file().detectPageChanges(run.layout().pageCount, groupPageCount));
         onChanged();
     }
 

@@ -5,6 +5,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,14 @@ import org.jspecify.annotations.Nullable;
  * or has a key that the record at its position lacks.
  *
  * <p>For each window of positions, it collects the runs' positions in a bitmap and sums a hash of their entries. It then
- * subtracts the same hash of each record, in the history's order.
+ * subtracts the same hash of each record, in the history's order. An entry whose record the archive has lost is only counted and
+ * checked for a repeated position.
  */
 final class Version2RunVerifier {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
+
+    /** A missing segment counts as lost only this long after the start, because a sibling may upload it again. */
+    private static final long MISSING_SEGMENT_TIMEOUT_NANOS = 120_000_000_000L;
 
     private final NodeRuntime runtime;
     private final IdRecords records;
@@ -27,9 +32,12 @@ final class Version2RunVerifier {
     private final int windowPositions;
     private final int rangePageCount;
     private final long lastPosition;
+    private final long missingSegmentDeadlineNanos;
 
     // Only tasks use these. After an unavailable record, the next task continues from them.
     private final BitSet unreadOffsets = new BitSet();
+    private final BitSet lostOffsets = new BitSet();
+    private long lostRecordCount;
     private long windowStart;
     private long hashSum;
     private long entryCount;
@@ -59,6 +67,7 @@ final class Version2RunVerifier {
         rangePageCount = limits.rangePageCount();
         lastPosition =
                 runs.stream().mapToLong(run -> run.layout().lastPosition).max().orElse(0);
+        missingSegmentDeadlineNanos = runtime.getNanoTime() + MISSING_SEGMENT_TIMEOUT_NANOS;
         runs.forEach(run -> run.file().retain());
         startAttempt();
     }
@@ -94,20 +103,31 @@ final class Version2RunVerifier {
 
     private void startAttempt() {
         isRunning = true;
-        records.scan(lastPosition, queue, this::verifyWindows, () -> {
+        boolean skipsLostRecords = runtime.getNanoTime() >= missingSegmentDeadlineNanos;
+        records.scan(lastPosition, queue, matcher -> verifyWindows(matcher, skipsLostRecords), () -> {
             isRunning = false;
             nextAttemptNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
             if (isComplete && !isClosed) {
+                if (lostRecordCount > 0) {
+                    runtime.log(System.Logger.Level.ERROR, "id_records_lost", "record_count", lostRecordCount);
+                }
                 close();
                 onVerified.run();
             }
         });
     }
 
-    private void verifyWindows(IdRecords.Matcher matcher) {
+    private void verifyWindows(IdRecords.Matcher matcher, boolean skipsLostRecords) {
         try {
+            if (skipsLostRecords) {
+                skipLostRecords(matcher);
+            }
             for (subtractRecords(matcher); !isClosed; subtractRecords(matcher)) {
-                if (hashSum != 0) {
+                if (!lostOffsets.isEmpty()) {
+                    runs.forEach(run -> visitRun(run, this::subtractLostEntries));
+                    lostOffsets.clear();
+                }
+                if (hashSum != 0 && !isClosed) {
                     throw new CorruptDataException("files %s have other ids than the history after position=%d"
                             .formatted(runs.stream().map(run -> run.file().name).toList(), windowStart));
                 }
@@ -116,14 +136,41 @@ final class Version2RunVerifier {
                     isComplete = true;
                     return;
                 }
-                runs.forEach(this::addRun);
+                runs.forEach(run -> visitRun(run, entries -> addEntries(run, entries)));
             }
         } catch (CorruptDataException exception) {
             corruption = exception;
         }
     }
 
-    private void addRun(IdRun run) {
+    /** Continues after the record that ended the previous task, and after those that follow it, if they are lost. */
+    private void skipLostRecords(IdRecords.Matcher matcher) {
+        long lostEndPosition = 0;
+        for (int offset = unreadOffsets.nextSetBit(0);
+                offset >= 0 && !isClosed;
+                offset = unreadOffsets.nextSetBit(offset)) {
+            long position = windowStart + offset;
+            lostEndPosition = position > lostEndPosition ? matcher.findLostRangeEnd(position) : lostEndPosition;
+            if (position > lostEndPosition) {
+                return;
+            }
+            unreadOffsets.clear(offset);
+            lostOffsets.set(offset);
+            lostRecordCount++;
+        }
+    }
+
+    private void subtractLostEntries(IdEntries entries) {
+        for (int index = 0; index < entries.count; index++) {
+            long position = entries.values[index] >>> IdSource.TAG_BITS;
+            long offset = position - windowStart;
+            if (offset >= 0 && offset < windowPositions && lostOffsets.get((int) offset)) {
+                hashSum -= hashEntry(entries.keys[index], position);
+            }
+        }
+    }
+
+    private void visitRun(IdRun run, Consumer<IdEntries> visitor) {
         IdLayout layout = run.layout();
         if (layout.lastPosition < windowStart || layout.firstPosition >= windowStart + windowPositions) {
             return;
@@ -134,11 +181,10 @@ final class Version2RunVerifier {
             if (isClosed) {
                 return;
             }
-            run.visitRange(
-                    layout.getStartKey(page),
-                    layout.getStartKey(page + rangePageCount),
-                    entries,
-                    () -> addEntries(run, entries));
+            run.visitRange(layout.getStartKey(page), layout.getStartKey(page + rangePageCount), entries, () -> {
+                entryCount += entries.count;
+                visitor.accept(entries);
+            });
         }
         if (entryCount != layout.entryCount) {
             throw new CorruptDataException(
@@ -147,7 +193,6 @@ final class Version2RunVerifier {
     }
 
     private void addEntries(IdRun run, IdEntries entries) {
-        entryCount += entries.count;
         for (int index = 0; index < entries.count; index++) {
             long position = entries.values[index] >>> IdSource.TAG_BITS;
             long offset = position - windowStart;

@@ -6,9 +6,9 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.engine.EngineHarness;
+import com.hexmoor.server.graph.DependencyGraph;
 import com.hexmoor.server.graph.QueuePool;
 import com.hexmoor.server.simulation.ComponentHarness;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.wire.ResultStream;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accounts 1 to PAYEE_COUNT each have a credit that waits for another ledger. An item's id is its account. */
 class BalanceReaderTest {
@@ -112,7 +114,6 @@ class BalanceReaderTest {
     }
 
     @Test
-    @ExpectedFailure("expected: 23048000L")
     void readsOfAccountsWithWaitingChecksKeepTheOperationEstimate() {
         executeDependentDebits(1000);
         long expectedBytes = estimateOperationBytes();
@@ -126,7 +127,6 @@ class BalanceReaderTest {
     }
 
     @Test
-    @ExpectedFailure("expected: 21120000L")
     void repeatedReadsKeepTheOperationEstimate() {
         long expectedBytes = estimateOperationBytes();
         readAccounts(POSITION, 10_001, 10_000);
@@ -139,12 +139,68 @@ class BalanceReaderTest {
     }
 
     @Test
-    @ExpectedFailure("expected: 168000L")
     void checkBehindAWaitingReadIsChargedForTheQueue() {
         readAccounts(POSITION, 1, 1000);
         executeDependentDebits(1000);
 
         assertThat(reader.estimateWaitingBytes()).isEqualTo(1000L * QueuePool.ENTRY_BYTES);
+    }
+
+    @Test
+    void capturesKeepNoQueueOfACancelledRead() {
+        long expectedBytes = estimateOperationBytes();
+        readAccounts(POSITION, 1, 10_000);
+        harness.engine.captureAccountHash(_ -> {});
+        harness.engine.captureAccounts((_, _, _, _) -> {}, _ -> {});
+        readAccounts(POSITION, 10_001, 10_000);
+
+        assertThat(estimateOperationBytes()).isEqualTo(expectedBytes);
+        assertThat(reader.estimateWaitingBytes()).isEqualTo(10_000L * QueuePool.WAITING_ENTRY_BYTES);
+    }
+
+    @Test
+    void capturesIncludeACommitBehindAWaitingRead() {
+        readAccounts(POSITION, 1, 2);
+        harness.executeSlice(List.of(new Operation()
+                .resetTransfer(0, PAYEE_COUNT + 1)
+                .addLeg(0, 1, -7)
+                .addLeg(0, 2, 7)));
+        var hashes = new ArrayList<Long>();
+        var balances = new long[PAYEE_COUNT + 1];
+        harness.engine.captureAccountHash(hashes::add);
+        harness.engine.captureAccounts((account, balance, _, _) -> balances[(int) account] = balance, _ -> {});
+        commitTransfers();
+        for (long nowNanos = 0; nowNanos < 1_000_000_000; nowNanos += 10_000_000) {
+            harness.engine.doWork(nowNanos);
+        }
+        harness.engine.captureAccountHash(hashes::add);
+        harness.engine.doWork(1_000_000_000);
+
+        assertThat(balances).startsWith(0, PAYEE_COUNT - 6, PAYEE_COUNT + 8, PAYEE_COUNT + 1);
+        assertThat(hashes).hasSize(2).containsOnly(hashes.getLast());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 10_000})
+    void waitingCreditsBehindReadsFitTheHeapCredit(int readCount) {
+        long creditBytes = 1 << 20;
+        int legCount = 60;
+        readAccounts(POSITION, 1, readCount);
+        harness.executeSlice(List.of(EngineHarness.createOpening(PAYEE_COUNT + 1, PAYEE_COUNT)));
+        long initialBytes = estimateOperationBytes();
+        long chargedBytes = DependencyGraph.OPERATION_BYTES
+                + QueuePool.QUEUE_BYTES
+                + (legCount + 1L) * (DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.ENTRY_BYTES);
+
+        long transferCount = reader.reserveQueueCredit(creditBytes) / chargedBytes;
+        for (long index = 0; index < transferCount; index++) {
+            var transfer = new Operation().resetTransfer(1, index).addLeg(0, PAYEE_COUNT + 1, -legCount);
+            LongStream.rangeClosed(index * legCount + 1, (index + 1) * legCount)
+                    .forEach(payee -> transfer.addLeg(0, payee, 1));
+            harness.executeSlice(List.of(transfer.addLeg(1, 1, -1).addLeg(1, 2, 1)));
+        }
+
+        assertThat(estimateOperationBytes() - initialBytes).isBetween(creditBytes / 4, creditBytes);
     }
 
     private long estimateOperationBytes() {

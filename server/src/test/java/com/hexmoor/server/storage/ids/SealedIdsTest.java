@@ -207,6 +207,30 @@ class SealedIdsTest {
     }
 
     @Test
+    void filesOfABrieflyProvisionalArchiveReachTheMountedVolume() {
+        IdIndexFixture fixture = createFixture();
+        Runnable archiveMoreIds = () -> {
+            fixture.submitSteadily(IdPattern.COUNTER, 1000);
+            for (int round = 0; round < 3; round++) {
+                fixture.addReceipts();
+                fixture.harness.runFor(Scheduler.SECOND);
+            }
+        };
+        fixture.submitSteadily(IdPattern.COUNTER, 500);
+        archiveMoreIds.run();
+        Runnable mountVolume = fixture.getArchive().unmountVolume();
+        fixture.getArchive().createProvisionalStore();
+        archiveMoreIds.run();
+        mountVolume.run();
+        archiveMoreIds.run();
+        fixture.harness.runFor(20 * Scheduler.SECOND);
+
+        assertThat(fixture.getArchive().getObjects().keySet())
+                .filteredOn(key -> key.endsWith(".partition"))
+                .hasSize(3);
+    }
+
+    @Test
     void aRestartDoesNotChangeWhichPartitionsAreSealed() {
         List<List<String>> sealedPaths = new ArrayList<>();
         for (boolean restarts : new boolean[] {false, true}) {

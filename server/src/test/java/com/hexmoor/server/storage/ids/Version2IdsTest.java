@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SipHash;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -238,7 +238,6 @@ class Version2IdsTest {
     }
 
     @Test
-    @ExpectedFailure("the position of a stored id")
     void pageMisplacedBetweenVerificationAndRewriteHidesNoId() {
         IdIndexFixture fixture = openVersion2Index(createRandomKeys(100), List.of());
         IdIndexFixture other = openVersion2Index(createRandomKeys(100), List.of());
@@ -257,6 +256,27 @@ class Version2IdsTest {
         } else {
             assertThat(failure).hasStackTraceContaining(CorruptDataException.class.getName());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 1000})
+    void changedPageIsDetectedWithAnyGroupSize(int groupPageCount) {
+        List<IdKey> keys = createRandomKeys(2000);
+        IdIndexFixture fixture = createClosedFixture(keys);
+        IdLayout layout = writeVersion2File(fixture, "1.run", keys);
+        var file = new IdFile("1.run", fixture.harness.getDisk().open(IdIndexFixture.DIRECTORY + "/1.run"));
+        file.detectPageChanges(layout.pageCount, groupPageCount);
+        Function<IdKey, Integer> countEntries = id -> {
+            long key = HASH.hashKey(id.space(), id.high(), id.low()) >>> IdSource.KEY_SHIFT;
+            var entries = new IdEntries();
+            layout.readRange(file::readCached, file.name, key, key + 1, entries);
+            return entries.count;
+        };
+        assertThat(keys).map(countEntries).containsOnly(1);
+
+        writeVersion2File(fixture, "1.run", replaceLastKey(keys));
+
+        assertThatThrownBy(() -> countEntries.apply(keys.getLast())).hasMessageContaining("since its first read");
     }
 
     /** With a heap of 4 MiB, the file of the collisions is replaced after 256 sets. */
