@@ -11,3 +11,4 @@ Suspected bugs that a test or a closer reading ruled out.
 | `MoveAdmission` | A move reserves no heap if the siblings run the previous release. | The upgrade steps allow no layout change until every node is upgraded. |
 | `hash_secret` | Nodes do not compare it. | An id index keeps its key, a snapshot carries it, and id files are named by their content. With different and changed values, every retry is a duplicate (`HashSecretTest`). A comparison would split a cluster during a rolling change of `admin_token_hash`, its default. |
 | `Proposer` | A leader's pause refuses a time cut-off. | The gateway retries it, and the read succeeds (`StaleClockCutoffTest`). |
+| `ArchivedHistory.recordEndPosition` | An outdated, lost or damaged record hides a lost last tail from `restore`. | The next round of any replica rewrites it (`RestoredBackupTest.outdatedLostOrDamagedEndPositionIsRewrittenOnAnIdleCluster`). If both objects are lost with the cluster, `restore` needs no consent, as after a late upload, but prints the shortfall (`RestoreCommandTest.lostLastTailIsReportedWithoutTheEndPosition`). |

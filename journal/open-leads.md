@@ -9,10 +9,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
 | Segment receipts | An unconfirmed copy can confirm one, so an altered segment might become the archived copy. |
-| `PreviousStoreCopier` | It skips an object that the new store has, even if an interrupted copy truncated it. While it is pending, damage in the new store is not reported. |
-| `LedgerBackup.copySnapshot` | It skips a snapshot exactly at the restored position, so a lost segment may cost more data than necessary. |
-| `IdArchiveRefill` | Its two samples can miss files that were confirmed while the archive was briefly provisional. |
-| `ArchivedHistory.recordEndPosition` | A paused replica can overwrite a higher position, and a lost or damaged one reads as 0. `restore` could then miss a lost last tail. |
 | `Proposer.appendCommand` | It flushes pending chunks without the checks for a stale or disputed time, so an expired transfer might commit after a pause. |
 | `GatewayService.onCommand` | A command that is resent to rolled-back sequencers may raise the token version and hide a lost revocation. |
 | The previous store's owner | A store with a missing or different owner may count as fully copied. |
