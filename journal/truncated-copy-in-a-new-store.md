@@ -7,11 +7,11 @@ While a copy was pending, the loss of a new segment was not reported either.
 
 **Cause.** The replicas compared only the names in the two stores, and suppressed every report of damage until then.
 
-**Fix.** Each replica reads its earlier segments and id files in the new store, and replaces the damaged ones. If the previous store is unavailable, a damaged one keeps the problem in `status`.
+**Fix.** Each replica reads its earlier segments and id files in the new store, and replaces the damaged ones. If the previous store is unavailable or has no state of this log, a missing or damaged one keeps the problem in `status`.
 Only reports about objects that the previous store may supply are suppressed.
 
 **Rejected, not built.** Comparing sizes is cheaper, but passes a preallocated file, and needs the previous store.
 
 **Cost.** After a change of `archive_url`, each replica reads its ledger's archive once, on the scrub's queue. A failed attempt continues where it ended; a restart begins again.
 
-**Tests.** `ArchiveUrlChangeTest.truncatedCopiesAreReplaced` and `lossOfANewSegmentIsReportedWhileTheCopyIsPending`.
+**Tests.** `ArchiveUrlChangeTest.truncatedCopiesAreReplaced`, `partlyMovedStoreIsStillNeeded` and `lossOfANewSegmentIsReportedWhileTheCopyIsPending`.

@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
@@ -103,6 +104,22 @@ class ArchiveUrlChangeTest {
         cluster.runFor(70);
 
         assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("damaged"));
+    }
+
+    @Test
+    void partlyMovedStoreIsStillNeeded() {
+        cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        oldStore.getObjects().subMap("cluster/", "cluster0").clear();
+        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
+            machine.start(NodeFactory::createNode);
+        }
+        cluster.runFor(30);
+        assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("previous archive"));
+
+        copyObjects();
+        cluster.runFor(10);
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
     }
 
     @Test

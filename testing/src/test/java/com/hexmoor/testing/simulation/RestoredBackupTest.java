@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -107,6 +108,34 @@ class RestoredBackupTest {
         List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
         assertThat(log).hasSize(2349);
         assertThat(log.getLast().result().duplicate()).isTrue();
+    }
+
+    @Test
+    void damagedListingDoesNotRaiseTheEndPosition() {
+        commitOperations(old.context, old.started.workload, createTransfers(10));
+        oldArchive.setListingDamage(name -> name.replaceFirst("^([0-9a-f]{16})-0([0-9a-f]{15})$", "$1-1$2"));
+        old.runFor(2);
+        oldArchive.setListingDamage(name -> name);
+
+        assertThat(new ArchivedHistory(oldArchive, "USD").findExtent(0).listedPosition())
+                .isEqualTo(old.started.getDecidedPosition());
+    }
+
+    @Test
+    void damagedListingOfTheSegmentsCostsFewRequests() {
+        commitOperations(old.context, old.started.workload, createTransfers(500));
+        var history = new ArchivedHistory(oldArchive, "USD");
+        long expectedCount = history.countSegments(1000);
+        var isDamaged = new AtomicBoolean(true);
+        oldArchive.setListingDamage(
+                name -> name.equals("%016x.segment".formatted(expectedCount - 1)) && isDamaged.getAndSet(false)
+                        ? "0000000000010000.segment"
+                        : name);
+        long callCount = oldArchive.getCallCount();
+
+        assertThat(history.countSegments(1000)).isEqualTo(expectedCount);
+        assertThat(isDamaged).isFalse();
+        assertThat(oldArchive.getCallCount() - callCount).isLessThan(100);
     }
 
     /** A paused replica can overwrite the record with an older one. */

@@ -343,6 +343,18 @@ public final class ArchivedHistory {
                 .toList();
     }
 
+    /** Like {@link #listTails}, but the last of the chain from afterPosition exists. A listed name has no checksum. */
+    List<Tail> listTailsWithVerifiedEnd(long afterPosition) {
+        for (int count = 0; count < MAX_LISTING_COUNT; count++) {
+            List<Tail> tails = listTails();
+            List<Tail> chain = selectChain(tails, afterPosition);
+            if (chain.isEmpty() || objects.getSize(getKey(chain.getLast())) != Archive.ABSENT) {
+                return tails;
+            }
+        }
+        throw createListingFailure();
+    }
+
     /**
      * Returns the fewest of the sorted tails that reach furthest from afterPosition without a gap. That may be one which
      * ends at afterPosition, and adds only its mark.
@@ -367,23 +379,27 @@ public final class ArchivedHistory {
     }
 
     private void findSegments() {
-        segmentCount = 0;
-        for (String subdirectory : listNames(segmentDirectory).reversed()) {
-            for (String name : segmentCount == 0 && subdirectory.endsWith("/")
-                    ? listNames(segmentDirectory + subdirectory)
-                    : List.<String>of()) {
-                segmentCount = SEGMENT_NAME.matcher(name).matches() ? parseNumber(name, 0) + 1 : segmentCount;
-            }
+        findLastListedSegment();
+        if (unreadableLastKey != null) {
+            // The damage may have been in the listing.
+            findLastListedSegment();
         }
-        unreadableLastKey = null;
-        SegmentRange last = null;
-        while (segmentCount > 0 && last == null) {
-            last = findRange(segmentCount - 1);
-            if (last == null) {
-                unreadableLastKey = getKey(--segmentCount, HistoryFormat.SEGMENT_SUFFIX);
-            }
-        }
+    }
+
+    private void findLastListedSegment() {
+        var triedNames = new ArrayList<String>();
+        SegmentRange last = listNames(segmentDirectory).reversed().stream()
+                .filter(name -> name.endsWith("/"))
+                .flatMap(subdirectory -> listNames(segmentDirectory + subdirectory).reversed().stream())
+                .filter(SEGMENT_NAME.asMatchPredicate())
+                .peek(triedNames::add)
+                .map(name -> findRange(parseNumber(name, 0)))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        segmentCount = last == null ? 0 : last.number() + 1;
         segmentsEndPosition = last == null ? 0 : last.lastPosition();
+        unreadableLastKey = triedNames.size() > (last == null ? 0 : 1) ? getSegmentKey(segmentCount) : null;
     }
 
     /** Searches backward in growing steps, so that a recent position needs few reads. */

@@ -134,10 +134,14 @@ final class PreviousStoreCopier {
         var damagedKeys = new ArrayList<String>();
         target.verifyPermanentCopy(() -> {
             Archive source = context.runtime.openArchive(store.url());
-            boolean hasSameOwner;
             try {
                 source.verifyPermanentCopy(() -> true);
-                hasSameOwner = target.hasSameOwner(source);
+                if (!target.hasSameOwner(source)) {
+                    throw new ArchiveException(
+                            ArchiveException.Kind.UNAVAILABLE,
+                            store.url(),
+                            new IllegalStateException("the previous store has no state of this log"));
+                }
             } catch (ArchiveException unavailable) {
                 // The operator may have moved the store, or renamed its endpoint.
                 if (!selection.listMissingSegments(target, extent).isEmpty() || lacksIdFile(target, idRootNames)) {
@@ -149,19 +153,17 @@ final class PreviousStoreCopier {
                 }
                 return true;
             }
-            if (hasSameOwner) {
-                selection
-                        .listMissingKeys(source, target)
-                        .filter(key -> !RestoreSource.copyObject(key, source, target))
-                        .forEach(damagedKeys::add);
-                // This takes longest, and queries need the missing objects meanwhile.
-                verifyTarget(store, target);
-                damagedTargetKeys.stream()
-                        .filter(key -> selection.isInherited(key) && !damagedKeys.contains(key))
-                        .filter(key ->
-                                source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
-                        .forEach(damagedKeys::add);
-            }
+            selection
+                    .listMissingKeys(source, target)
+                    .filter(key -> !RestoreSource.copyObject(key, source, target))
+                    .forEach(damagedKeys::add);
+            // This takes longest, and queries need the missing objects meanwhile.
+            verifyTarget(store, target);
+            damagedTargetKeys.stream()
+                    .filter(key -> selection.isInherited(key) && !damagedKeys.contains(key))
+                    .filter(key ->
+                            source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
+                    .forEach(damagedKeys::add);
             return true;
         });
         return damagedKeys;

@@ -108,7 +108,7 @@ final class TailUploader {
     /** Uploads if the archive ends at or before takeoverPosition, and returns where it ends then. */
     private long runRound(
             HistoryScanner scanner, long segmentsEndPosition, LogCursor through, long takeoverPosition, int sample) {
-        List<ArchivedHistory.Tail> tails = new ArrayList<>(archive.listTails());
+        List<ArchivedHistory.Tail> tails = new ArrayList<>(archive.listTailsWithVerifiedEnd(segmentsEndPosition));
         List<ArchivedHistory.Tail> chain = ArchivedHistory.selectChain(tails, segmentsEndPosition);
         long endPosition =
                 chain.isEmpty() ? segmentsEndPosition : chain.getLast().lastPosition();
