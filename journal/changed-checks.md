@@ -98,3 +98,11 @@ also waits until no node reports a problem, and any change to the schedule can a
 It now always allows that problem, and no other. This review made that change, so it has had no independent check.
 
 A model that did not write it checked the change to `FinalAudit.waitForAgreement`. Other callers behave as before, and the one test allows only the archive problem that it injects.
+
+## A restore test that assumed where the snapshot ends
+
+`RestoreCommandTest.damagedSegmentAfterTheSnapshotNeedsConsent` failed after unrelated commits had changed the simulated schedule. It damaged the first block of the segment with
+positions 2,095 to 2,254, but the newest snapshot was now decided through 2,218 and held its own copy of that segment. `restore` read neither that block nor inherited the object, and was right to succeed:
+in a simulation of the same case, the restored cluster served the whole log and archived the segment again, byte for byte.
+
+The test now first removes each snapshot that is decided past the segment's start, and requires that another remains. Its workload, damage and assertions are unchanged.

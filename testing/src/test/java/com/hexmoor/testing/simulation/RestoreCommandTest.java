@@ -9,7 +9,10 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.LayoutChanges;
 import com.hexmoor.server.process.archive.Archives;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.io.IOException;
@@ -28,6 +31,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -220,6 +224,7 @@ class RestoreCommandTest {
     void damagedSegmentAfterTheSnapshotNeedsConsent(int distanceFromEnd, int byteOffset) throws IOException {
         removeTailOverlap();
         String key = listSegmentKeys().reversed().get(distanceFromEnd - 1);
+        removeSnapshotsAfter(listSegmentEnds().reversed().get(distanceFromEnd));
         byte[] content = Files.readAllBytes(getOldPath(key));
         content[Math.floorMod(byteOffset, content.length)] ^= 1;
         Files.write(getOldPath(key), content);
@@ -337,10 +342,7 @@ class RestoreCommandTest {
 
     /** Renames or deletes USD's tails, so that none can replace a segment. */
     private void removeTailOverlap() throws IOException {
-        long segmentsEnd = new ArchivedHistory(
-                        Archives.openRoot(getOldPath("").toUri().toString()), "USD")
-                .listSegmentEnds(0, Long.MAX_VALUE)
-                .getLast();
+        long segmentsEnd = listSegmentEnds().getLast();
         for (String key : listKeys("ledgers/USD/tails/.*")) {
             long[] positions = Stream.of(key.substring(key.lastIndexOf('/') + 1).split("-", 2))
                     .mapToLong(HexFormat::fromHexDigitsToLong)
@@ -355,6 +357,26 @@ class RestoreCommandTest {
                         StandardCopyOption.REPLACE_EXISTING);
             }
         }
+    }
+
+    /** Leaves only those of USD's snapshots from which a restore needs every record after maxDecidedPosition. */
+    private void removeSnapshotsAfter(long maxDecidedPosition) {
+        Archive archive = openOldArchive();
+        Map<Boolean, List<String>> keysByRemoval = listKeys("ledgers/USD/snapshots/.*/manifest").stream()
+                .collect(Collectors.partitioningBy(
+                        key -> SnapshotManifest.decode(Objects.requireNonNull(ChecksummedObjects.read(archive, key)))
+                                        .decidedPosition()
+                                > maxDecidedPosition));
+        assertThat(keysByRemoval.get(false)).as("the remaining snapshots").isNotEmpty();
+        keysByRemoval.getOrDefault(true, List.of()).forEach(archive::delete);
+    }
+
+    private List<Long> listSegmentEnds() {
+        return new ArchivedHistory(openOldArchive(), "USD").listSegmentEnds(0, Long.MAX_VALUE);
+    }
+
+    private Archive openOldArchive() {
+        return Archives.openRoot(getOldPath("").toUri().toString());
     }
 
     private static List<String> listSegmentKeys() {
