@@ -127,6 +127,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [colliding-account-numbers](colliding-account-numbers.md) | Colliding account numbers stalled a node |
 | [colliding-ids](colliding-ids.md) | A member could stop a ledger with ids of one hash |
 | [colliding-relay-chains](colliding-relay-chains.md) | Colliding account numbers stalled every relay |
+| [command-after-a-pause](command-after-a-pause.md) | A command after a pause appended chunks with a stale time |
 | [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
 | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
 | [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |

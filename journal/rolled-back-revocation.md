@@ -28,3 +28,4 @@ also on current disks while a start of two sequencers waits for the archive.
 
 **Tests.** In `UndetectedRollbackTest`: `rollbackOfAnArchivedRevocationIsDetected`, `rollbackOfAnArchivedLayoutChangeIsDetected`, `rollbackOfARevocationThatOnlyAFollowerArchivedIsDetected`,
 `rollbackOfARevocationIsDetectedWithANewAdminTokenHash`, and the two whose names end in `RefusesATokenWhoseRevocationItLost`.
+`TokenRollbackTest.resentCommandDoesNotHideALostRevocation` covers the gateways' commands.

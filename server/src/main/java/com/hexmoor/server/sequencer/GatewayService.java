@@ -207,7 +207,7 @@ final class GatewayService {
     }
 
     private void executeCommands(Gateway gateway, Proposer currentProposer) {
-        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost()) {
+        while (!gateway.commands.isEmpty() && !rollbackCheck.mayLogBeLost() && currentProposer.canAppendCommand()) {
             HeldCommand held = gateway.commands.removeFirst();
             onCommand(gateway, currentProposer, held.requestId, held.command);
         }

@@ -138,6 +138,11 @@ final class Proposer {
         return !isLedgerCreationDeferred && !raft.isTimeDisputed();
     }
 
+    /** Returns false while a command would append the pending chunks with a stale or disputed time. */
+    boolean canAppendCommand() {
+        return pendingChunks.isEmpty() || isTimeKnown();
+    }
+
     long getPendingBytes() {
         return pendingBytes;
     }
@@ -168,7 +173,7 @@ final class Proposer {
         return NO_TOKENS;
     }
 
-    /** Appends command unless it is obsolete, or returns its refusal. */
+    /** Appends command unless it is obsolete, or returns its refusal. It requires {@link #canAppendCommand}. */
     Reply.@Nullable Failure executeCommand(AdminCommand command) {
         if (command.entryType() == SequencerState.TIME_ENTRY) {
             return advanceTimePast(new ByteReader(command.payload()).readSignedVarint());
@@ -201,7 +206,9 @@ final class Proposer {
 
     /** Retires the source of move, unless a change of the layout is still uncommitted. */
     void finishMove(Layout.Move move) {
-        if (getLayout().version() == runtime.getCluster().layout().version() && !runtime.isLayoutDisputed()) {
+        if (getLayout().version() == runtime.getCluster().layout().version()
+                && !runtime.isLayoutDisputed()
+                && canAppendCommand()) {
             appendCommand(
                     SequencerState.LAYOUT_ENTRY,
                     LayoutChanges.finishMove(getLayout(), move).toBytes());
@@ -239,6 +246,10 @@ final class Proposer {
         return Long.MAX_VALUE;
     }
 
+    private boolean isTimeKnown() {
+        return !raft.isTimeDisputed() && !raft.isTimeStale();
+    }
+
     /** The log has no layout before the first change, and may lack the latest after all sequencers lost data. */
     private Layout getLayout() {
         Layout logged = state.getLayout();
@@ -268,7 +279,7 @@ final class Proposer {
         if (state.getTimeMillis() > cutoffMillis) {
             return null;
         }
-        if (raft.isTimeDisputed() || raft.isTimeStale()) {
+        if (!isTimeKnown()) {
             return new Reply.Failure(ErrorCode.OVERLOADED, "the leader waits for other nodes' clocks");
         }
         if (cutoffMillis > clockMillis + MAX_CUTOFF_WAIT_MILLIS) {
@@ -372,10 +383,6 @@ final class Proposer {
     }
 
     private void createMissingLedgers() {
-        isLedgerCreationDeferred = raft.isTimeDisputed();
-        if (isLedgerCreationDeferred) {
-            return;
-        }
         List<String> codes = getLayout().ledgers();
         var records = new ByteWriter();
         var ledgers = new BitSet();
@@ -393,7 +400,8 @@ final class Proposer {
                 ledgers.set(ledger);
             }
         }
-        if (!ledgers.isEmpty()) {
+        isLedgerCreationDeferred = !ledgers.isEmpty() && !isTimeKnown();
+        if (!ledgers.isEmpty() && !isLedgerCreationDeferred) {
             long number = state.getSessions().getLastSequenceNumber(0) + 1;
             var chunk = new Batch.Chunk(0, number, ledgers.cardinality(), records.getArray(), 0, records.getLength());
             appendBatch(List.of(new SubmittedChunk(number, ledgers, new BitSet(), NO_TOKENS, chunk)));

@@ -5,6 +5,9 @@ import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.auth.Scope;
+import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Role;
 import com.hexmoor.server.simulation.ExpectedFailure;
@@ -317,6 +320,29 @@ class SequencerClockTest {
         group.scheduler.schedule(SECOND / 100, group.getMachine(firstFollower)::resume);
         group.scheduler.schedule(SECOND / 100, group.getMachine(secondFollower)::resume);
         checkBatchTime();
+    }
+
+    @Test
+    void commandAfterAPauseDoesNotAppendChunksWithAStaleTime() {
+        group.scheduler.runFor(SECOND);
+        List<SimulatedMachine> paused = findMachines(node -> node.role() != Role.GATEWAY);
+        paused.forEach(SimulatedMachine::pause);
+        group.scheduler.runFor(SECOND);
+        long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        var creation = new TokenCommand.Create("hash", "reader", TokenRole.READ, Scope.UNRESTRICTED);
+        group.runOnGateway(0, gateway -> {
+            gateway.appendTransfers(USD, 1);
+            gateway.client.changeTokens(TestGateway.ADMIN_TOKEN_ID, creation, _ -> {});
+        });
+        group.getMachine(leader).resume();
+        group.scheduler.runFor(SECOND / 100);
+        paused.stream().filter(machine -> !machine.isActive()).forEach(SimulatedMachine::resume);
+
+        group.waitUntilPlaced();
+
+        TestGateway gateway = group.gateways.getFirst();
+        assertThat(gateway.placements.getLast().timeMillis()).isGreaterThan(startMillis - MAX_ERROR_MILLIS);
+        group.waitUntil("the token exists", () -> gateway.client.getTokenTable().findValidToken("hash") != null);
     }
 
     /** The replies to the leader's messages between the pauses wait in its sockets during the second. */
