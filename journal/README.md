@@ -103,6 +103,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | Entry | Subject |
 |---|---|
 | [account-page-heap](account-page-heap.md) | One account page exhausted the heap of every replica |
+| [account-page-waits-for-lost-ledger](account-page-waits-for-lost-ledger.md) | A transfer that waits for a lost ledger blocked every account page |
 | [account-table-rebuild-pause](account-table-rebuild-pause.md) | The rebuild for colliding account numbers paused a node |
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |

@@ -16,8 +16,8 @@ that outcome and starts again. An undecided operation keeps later segments from 
 
 Queries that do wait could also fill a replica's 512 slots, so that lookups were refused. At that limit, a stalled query is now refused in place of the new one.
 
-**Cost.** During a stall each page takes 50 ms more, and a statement scans the history since the stall that the filters do not cover. Account pages still wait, like totals:
-they come from a capture of all accounts.
+**Cost.** During a stall each page takes 50 ms more, and a statement scans the history since the stall that the filters do not cover. Account pages needed
+[a fix of their own](account-page-waits-for-lost-ledger.md).
 
 **Tests.** `KnownIssuesTest.statementOfAnUninvolvedAccountIsReadWhileATransferWaits` failed before the fix. `StalledStatementTest` compares statements with a model, and covers the waits
 and the limits on pages and queries. The process test now holds.

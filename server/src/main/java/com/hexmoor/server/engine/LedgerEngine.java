@@ -38,6 +38,7 @@ import com.hexmoor.server.wire.ResultStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -305,6 +306,14 @@ public final class LedgerEngine {
     public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
         long position = getCursor().position();
         captures.captureAccounts(visitor, () -> onCaptured.accept(position));
+    }
+
+    /**
+     * Like {@link #captureAccounts}, but omits the effects of the operations that are undecided now, and passes their ascending
+     * positions to onCaptured. No account is missing, because an opening is undecided only if its account exists.
+     */
+    public void captureDecidedAccounts(AccountVisitor visitor, Consumer<long[]> onCaptured) {
+        captures.captureDecidedAccounts(visitor, onCaptured);
     }
 
     /** Passes the hash of all accounts after the last executed operation to onCaptured, in a later {@link #doWork}. */

@@ -72,6 +72,15 @@ public final class AccountQueue extends Bounds {
         return sentinel.delta;
     }
 
+    /** Returns the balance without the undecided entries and unordered legs. It visits every entry. */
+    public long sumCommittedAmounts() {
+        long sum = sentinel.delta;
+        for (Entry entry = sentinel.next; !entry.isSentinel(); entry = entry.next) {
+            sum += entry.delta;
+        }
+        return sum;
+    }
+
     public int getObserverCount() {
         return observerCount;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,13 @@ public final class DependencyGraph {
 
     public int getUndecidedCount() {
         return decisions.getCount();
+    }
+
+    /** Returns the positions of the undecided operations, in the order of their creation. */
+    public long[] listUndecidedPositions() {
+        return IntStream.iterate(log.findOldest(), index -> index != NONE, log::findNewer)
+                .mapToLong(log::getPosition)
+                .toArray();
     }
 
     /** Returns the heap that the undecided operations take. */

@@ -193,6 +193,14 @@ public final class PendingSums extends Padded {
         return numbers;
     }
 
+    /** Returns the sorted numbers of the accounts that have a tag. */
+    public long[] listAllAccounts() {
+        return IntStream.concat(streamTags(false), streamTags(true))
+                .mapToLong(this::getAccount)
+                .sorted()
+                .toArray();
+    }
+
     /** Returns the number of unordered legs on the accounts that {@link #listAccounts} lists as without a queue. */
     public long countLegsWithoutQueue() {
         return streamTagsIgnoringReads(false)
@@ -233,7 +241,7 @@ public final class PendingSums extends Padded {
     }
 
     /** Returns the balance of an account that has no queue, without its unordered legs. */
-    long getDecidedBalance(int tag) {
+    public long getDecidedBalance(int tag) {
         return store.getBalance(getAccount(tag)) - getUnorderedSum(tag);
     }
 

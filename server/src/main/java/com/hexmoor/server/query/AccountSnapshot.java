@@ -20,6 +20,9 @@ final class AccountSnapshot {
     /** The state of a row whose account was opened after the position. */
     private static final byte OPENED_LATER = -1;
 
+    /** The state of a row whose account had an undecided operation. Its balance holds the position of the last one. */
+    private static final byte UNDECIDED = -2;
+
     private final long position;
     private final List<ScopeRange> ranges;
     private final long[] numbers;
@@ -29,6 +32,7 @@ final class AccountSnapshot {
     /** The rows before this index come from an earlier pass, and are already at the position. */
     private final int firstCollectedRow;
 
+    private final BitSet undecidedRows = new BitSet();
     private int rowCount;
     private long lastAccount;
     private boolean isFromCheckpoint;
@@ -54,11 +58,11 @@ final class AccountSnapshot {
         });
     }
 
-    /** Takes collector's accounts from capturedPosition back to the position. */
-    void undoOperations(HistoryScanner scanner, int ledger, long capturedPosition, AccountCollector collector) {
+    /** Takes collector's accounts from extent back to the position. */
+    void undoOperations(HistoryScanner scanner, int ledger, CaptureExtent extent, AccountCollector collector) {
         var updatedRows = new BitSet();
         var omittedCount = new MutableLong(collector.getOmittedCount());
-        UndoLog.visitAppliedOperations(scanner, position, capturedPosition, (record, operation) -> {
+        extent.visitAppliedOperations(scanner, position, (record, operation) -> {
             addLegs(operation, ledger, -1);
             if (operation.type == Operation.OPEN_ACCOUNT) {
                 int row = findCollectedRow(operation.account);
@@ -77,11 +81,22 @@ final class AccountSnapshot {
                 }
             }
         });
+        extent.visitUndecidedOperations(scanner, position, (operation, undecidedPosition) -> {
+            if (operation.type == Operation.UPDATE_ACCOUNT) {
+                markUndecided(operation.account, undecidedPosition);
+            }
+            for (int leg = 0; leg < operation.legCount; leg++) {
+                if (operation.legLedgers[leg] == ledger) {
+                    markUndecided(operation.legAccounts[leg], undecidedPosition);
+                }
+            }
+        });
         // If every omitted account was opened later, no further pass is needed.
         lastAccount = omittedCount.get() == 0 ? Long.MAX_VALUE : lastAccount;
         int keptCount = 0;
         for (int row = 0; row < rowCount; row++) {
             if (states[row] != OPENED_LATER) {
+                undecidedRows.set(keptCount, states[row] == UNDECIDED);
                 numbers[keptCount] = numbers[row];
                 balances[keptCount] = balances[row];
                 setTerms(keptCount++, overdraftLimits[row], states[row]);
@@ -108,7 +123,7 @@ final class AccountSnapshot {
         return lastAccount;
     }
 
-    /** Returns whether it has all of query's page, and the number at which the next one starts. */
+    /** Returns whether it has the rows of query's page, decided or not, and the number at which the next one starts. */
     boolean canAnswer(Query.Accounts query) {
         if (query.position() != position || !coversRanges(query.ranges())) {
             return false;
@@ -121,6 +136,24 @@ final class AccountSnapshot {
             }
         }
         return true;
+    }
+
+    /** Returns the position of the last operation that the snapshot lacks for an account on query's page, or 0. */
+    long findUndecidedPosition(Query.Accounts query) {
+        long lastPosition = 0;
+        int remainingCount = undecidedRows.isEmpty() ? 0 : query.limit();
+        for (int index = 0; index < query.ranges().size() && remainingCount > 0; index++) {
+            ScopeRange range = query.ranges().get(index);
+            int startRow = findRowAfter(range.firstAccount() - 1);
+            int count = Math.min(remainingCount, findRowAfter(range.lastAccount()) - startRow);
+            for (int row = undecidedRows.nextSetBit(startRow);
+                    row >= 0 && row < startRow + count;
+                    row = undecidedRows.nextSetBit(row + 1)) {
+                lastPosition = Math.max(lastPosition, balances[row]);
+            }
+            remainingCount -= count;
+        }
+        return lastPosition;
     }
 
     boolean isFromCheckpoint() {
@@ -161,6 +194,14 @@ final class AccountSnapshot {
             if (row >= 0) {
                 balances[row] += sign * operation.legAmounts[leg];
             }
+        }
+    }
+
+    private void markUndecided(long account, long undecidedPosition) {
+        int row = findCollectedRow(account);
+        if (row >= 0 && states[row] != OPENED_LATER) {
+            states[row] = UNDECIDED;
+            balances[row] = undecidedPosition;
         }
     }
 

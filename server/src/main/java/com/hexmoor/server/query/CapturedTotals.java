@@ -26,10 +26,10 @@ final class CapturedTotals implements AccountVisitor {
     }
 
     /** Returns the totals at position. A transfer's legs on a ledger sum to zero, so only openings are undone. */
-    Reply computeTotals(HistoryScanner scanner, long position, long capturedPosition) {
+    Reply computeTotals(HistoryScanner scanner, long position, CaptureExtent extent) {
         var capturedOpenings = new BalanceSum();
         var issuedOpenings = new BalanceSum();
-        UndoLog.visitAppliedOperations(scanner, position, capturedPosition, (record, operation) -> {
+        extent.visitAppliedOperations(scanner, position, (record, operation) -> {
             if (operation.type == Operation.OPEN_ACCOUNT) {
                 capturedOpenings.add(operation.openingBalance);
                 if (record.position <= issuedPosition) {

@@ -6,7 +6,6 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.MessageFragments;
 import com.hexmoor.server.wire.MessageType;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A query that a replica has received, and the way back to its gateway. */
@@ -25,10 +24,7 @@ final class PendingQuery {
     /** Fixed once the query has requested a permit. */
     boolean readsArchive;
 
-    /** Whether the query waits for a stalled operation, and so does not use its permit. */
-    BooleanSupplier isStalled = () -> false;
-
-    /** The operation that a lookup has found, if it waits for the outcome or for a permit, or the one that a statement waits for; otherwise 0. */
+    /** The operation that a lookup has found, if it waits for the outcome or for a permit, or the one that a statement or an account page waits for; otherwise 0. */
     long awaitedPosition;
 
     private final Link link;

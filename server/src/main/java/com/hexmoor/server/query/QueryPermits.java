@@ -30,11 +30,7 @@ final class QueryPermits {
         }
         holders.forEach(holder -> endTurn(holder.principal));
         holders.removeIf(PendingQuery::isFinished);
-        while (!waiting.isEmpty()
-                && holders.stream()
-                                .filter(holder -> !holder.isStalled.getAsBoolean())
-                                .count()
-                        < permitCount) {
+        while (!waiting.isEmpty() && holders.size() < permitCount) {
             PendingQuery next = waiting.firstEntry().getValue().poll();
             if (next == null) {
                 waiting.pollFirstEntry();

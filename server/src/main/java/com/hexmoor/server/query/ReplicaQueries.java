@@ -35,8 +35,8 @@ public final class ReplicaQueries {
     /** After this wait, a log page ends before the first undecided operation. */
     private static final long FULL_LOG_PAGE_WAIT_NANOS = 200_000_000;
 
-    /** After this wait, a statement waits only for the undecided operations that name its account. */
-    private static final long STATEMENT_WAIT_NANOS = 50_000_000;
+    /** After this wait, a statement or an account page waits only for the undecided operations that name its accounts. */
+    private static final long ALL_OUTCOMES_WAIT_NANOS = 50_000_000;
 
     /** A query that still lacks an outcome after this wait gives way to a new one. */
     private static final long STALL_NANOS = 200_000_000;
@@ -80,8 +80,9 @@ public final class ReplicaQueries {
         this.queues = queues;
         pastAccounts = PastAccounts.create(runtime, view.getLedger(), archive);
         snapshotCache = new SnapshotCache(runtime, view, queues);
-        snapshots = new SnapshotQueries(view, queues, snapshotCache, () -> queues.snapshotQueue);
-        oldSnapshots = new SnapshotQueries(view, queues, snapshotCache, queues.archiveQueues::chooseQueue);
+        snapshots = new SnapshotQueries(view, queues, snapshotCache, () -> queues.snapshotQueue, this::deferQuery);
+        oldSnapshots =
+                new SnapshotQueries(view, queues, snapshotCache, queues.archiveQueues::chooseQueue, this::deferQuery);
         summarySpace = new SummarySpace(runtime);
     }
 
@@ -178,7 +179,7 @@ public final class ReplicaQueries {
         boolean isPastDecided = view.getDecidedPosition() < position && position <= view.getExecutedPosition();
         return nowNanos - pending.receivedNanos >= STALL_NANOS
                 && switch (pending.query) {
-                    case Query.Accounts _, Query.Totals _ -> isPastDecided || pending.isStalled.getAsBoolean();
+                    case Query.Totals _ -> isPastDecided;
                     case Query.Log log -> isPastDecided && view.getDecidedPosition() < log.fromPosition();
                     default -> awaitsOutcome(pending);
                 };
@@ -193,9 +194,9 @@ public final class ReplicaQueries {
             serveCheckpointPages();
         }
         if (!isReadingCheckpoint) {
-            oldSnapshots.doWork(nowNanos);
+            oldSnapshots.doWork();
         }
-        snapshots.doWork(nowNanos);
+        snapshots.doWork();
         return snapshotCache.doWork(nowNanos);
     }
 
@@ -207,9 +208,7 @@ public final class ReplicaQueries {
     }
 
     private boolean isComputing(PendingQuery pending, long nowNanos) {
-        boolean needsCapture = pending.query instanceof Query.Totals || pending.query instanceof Query.Accounts;
-        return nowNanos - pending.receivedNanos >= PROGRESS_INTERVAL_NANOS
-                && !(needsCapture && snapshots.isWaitingForDecisions());
+        return nowNanos - pending.receivedNanos >= PROGRESS_INTERVAL_NANOS;
     }
 
     private boolean tryStart(PendingQuery pending, long nowNanos) {
@@ -219,8 +218,8 @@ public final class ReplicaQueries {
             case Query.Lookup _, Query.PositionAt _ -> view.getExecutedPosition() >= position;
             case Query.Log log
             when nowNanos - pending.receivedNanos >= FULL_LOG_PAGE_WAIT_NANOS -> decidedPosition >= log.fromPosition();
-            case Query.Statement _
-            when nowNanos - pending.receivedNanos >= STATEMENT_WAIT_NANOS ->
+            case Query.Statement _, Query.Accounts _
+            when nowNanos - pending.receivedNanos >= ALL_OUTCOMES_WAIT_NANOS ->
                 view.getExecutedPosition() >= position && !awaitsOutcome(pending);
             default -> decidedPosition >= position;
         };
@@ -277,13 +276,17 @@ public final class ReplicaQueries {
                             if (answer.awaitedPosition == 0) {
                                 pending.finish(answer.message);
                             } else {
-                                (pending.readsArchive ? queues.archivePermits : queues.statementPermits)
-                                        .releasePermit(pending);
-                                pending.awaitedPosition = answer.awaitedPosition;
-                                pending.isStarted = false;
+                                deferQuery(pending, answer.awaitedPosition);
                             }
                         },
                         cause -> failUnavailable(pending, cause));
+    }
+
+    /** Takes the permit of pending, which starts again once the operation at awaitedPosition is decided. */
+    private void deferQuery(PendingQuery pending, long awaitedPosition) {
+        Objects.requireNonNull(findPermits(pending)).releasePermit(pending);
+        pending.awaitedPosition = awaitedPosition;
+        pending.isStarted = false;
     }
 
     private StatementAnswer readStatement(
@@ -313,7 +316,7 @@ public final class ReplicaQueries {
 
     private void serveCheckpointPages() {
         checkpointPages.removeIf(pending -> pending.isFinished() || snapshotCache.servePage(pending));
-        if (!isReadingCheckpoint && !checkpointPages.isEmpty() && oldSnapshots.tryReleaseHeap()) {
+        if (!isReadingCheckpoint && !checkpointPages.isEmpty() && !oldSnapshots.hasActivePass()) {
             isReadingCheckpoint = true;
             startCheckpointPass(checkpointPages.remove(), Objects.requireNonNull(pastAccounts), null);
         }
@@ -363,7 +366,10 @@ public final class ReplicaQueries {
                                 || (PastAccounts.mayStartAtCheckpoint(statement)
                                         && history.getByteCount() > MAX_SUMMED_BYTES);
                     case Query.Accounts _, Query.Totals _ ->
-                        query.position() < localPosition || pastAccounts.isOld(query, view.getExecutedPosition());
+                        // Only a capture can omit undecided operations, and the history after those is local.
+                        query.position() <= view.getDecidedPosition()
+                                && (query.position() < localPosition
+                                        || pastAccounts.isOld(query, view.getExecutedPosition()));
                 };
     }
 
@@ -371,14 +377,19 @@ public final class ReplicaQueries {
         if (!pending.hasRequestedPermit) {
             pending.readsArchive = readsArchive(pending.query);
         }
+        QueryPermits permits = findPermits(pending);
+        return permits == null || permits.tryAcquire(pending);
+    }
+
+    private @Nullable QueryPermits findPermits(PendingQuery pending) {
         if (pending.readsArchive) {
-            return queues.archivePermits.tryAcquire(pending);
+            return queues.archivePermits;
         }
         return switch (pending.query) {
-            case Query.Statement _ -> queues.statementPermits.tryAcquire(pending);
-            case Query.Log _, Query.PositionAt _ -> queues.logPermits.tryAcquire(pending);
-            case Query.Accounts _ -> accountPermits.tryAcquire(pending);
-            default -> true;
+            case Query.Statement _ -> queues.statementPermits;
+            case Query.Log _, Query.PositionAt _ -> queues.logPermits;
+            case Query.Accounts _ -> accountPermits;
+            default -> null;
         };
     }
 

@@ -4,6 +4,7 @@ import com.hexmoor.server.storage.AccountVisitor;
 import com.hexmoor.server.storage.history.History;
 import java.math.BigInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** What queries need from a ledger replica. Methods and callbacks run on the node thread. */
@@ -31,10 +32,10 @@ public interface ReplicaView {
 
     /**
      * Takes a snapshot at the current executed position without pausing execution. visitor sees each account once,
-     * unordered and spread over time. onCaptured then receives the position, once all operations through it on those
-     * accounts are decided.
+     * unordered and spread over time. The snapshot omits the effects of the operations that are undecided now, so onCaptured
+     * waits for no outcome.
      */
-    void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured);
+    void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured);
 
     /** Returns the sum of the opening balances at the executed position. */
     BigInteger getIssued();

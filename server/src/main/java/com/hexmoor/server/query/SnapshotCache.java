@@ -64,7 +64,8 @@ final class SnapshotCache {
         for (CachedSnapshot cached : cache) {
             if (pending.query instanceof Query.Accounts query
                     && ((pending.readsArchive && !query.namesNode()) || !cached.snapshot.isFromCheckpoint())
-                    && cached.snapshot.canAnswer(query)) {
+                    && cached.snapshot.canAnswer(query)
+                    && cached.snapshot.findUndecidedPosition(query) == 0) {
                 long nowNanos = runtime.getNanoTime();
                 cached.expiryNanos = nowNanos + CACHE_NANOS;
                 var isLastPage = new boolean[1];
@@ -85,6 +86,16 @@ final class SnapshotCache {
             }
         }
         return false;
+    }
+
+    /** Returns the position of an operation that a snapshot shows query's page to depend on and that is still undecided, or 0. */
+    long findAwaitedPosition(Query.Accounts query) {
+        return cache.stream()
+                .filter(cached -> cached.snapshot.canAnswer(query))
+                .mapToLong(cached -> cached.snapshot.findUndecidedPosition(query))
+                .filter(position -> position != 0 && view.isUndecided(position))
+                .max()
+                .orElse(0);
     }
 
     /** Drops the expired snapshots, and returns when to call again. */

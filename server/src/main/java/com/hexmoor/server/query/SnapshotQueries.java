@@ -7,7 +7,8 @@ import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,8 @@ import org.jspecify.annotations.Nullable;
  * undoes the later operations. A capture keeps as many accounts as fit the heap, so a page may take several.
  */
 final class SnapshotQueries {
-    private static final long NO_CAPTURE = -1;
-    private static final long STALL_NANOS = 200_000_000;
-
     /** A totals query whose capture is complete. */
-    private record TotalsScan(PendingQuery pending, CapturedTotals totals, long capturedPosition) {}
+    private record TotalsScan(PendingQuery pending, CapturedTotals totals, CaptureExtent extent) {}
 
     private final ReplicaView view;
     private final QueryQueues queues;
@@ -28,55 +26,35 @@ final class SnapshotQueries {
     private final List<TotalsScan> totalsScans = new ArrayList<>();
     private final SnapshotCache cache;
     private final Supplier<BackgroundQueue> queueSelector;
+    private final ObjLongConsumer<PendingQuery> onUndecided;
     private boolean isBusy;
-    private long capturedPosition = NO_CAPTURE;
-    private @Nullable LongConsumer onCaptureDecided;
+    private boolean hasActivePass;
 
-    /** Of the pass in progress, unless that was abandoned. */
-    private @Nullable AccountCollector passCollector;
-
-    private long lastDecidedPosition = -1;
-    private long lastProgressNanos;
-
-    /** Whether a capture is in progress, and the decided position has not moved for STALL_NANOS. */
-    private boolean isStalled;
-
+    /** onUndecided takes back a page that needs the outcome of the operation at a position. */
     SnapshotQueries(
-            ReplicaView view, QueryQueues queues, SnapshotCache cache, Supplier<BackgroundQueue> queueSelector) {
+            ReplicaView view,
+            QueryQueues queues,
+            SnapshotCache cache,
+            Supplier<BackgroundQueue> queueSelector,
+            ObjLongConsumer<PendingQuery> onUndecided) {
         this.queueSelector = queueSelector;
         this.cache = cache;
         this.view = view;
         this.queues = queues;
+        this.onUndecided = onUndecided;
     }
 
-    /** Adds a query whose position the replica has decided; {@link #doWork} starts it. */
+    /** Adds a page whose position the replica has executed, or totals whose position it has decided; {@link #doWork} starts it. */
     void add(PendingQuery pending) {
-        pending.isStalled = () -> isStalled;
         waiting.add(pending);
     }
 
-    /** Returns whether a complete capture waits for decisions, so that another replica may be faster. */
-    boolean isWaitingForDecisions() {
-        return capturedPosition != NO_CAPTURE;
+    /** Returns whether a pass holds heap for accounts. */
+    boolean hasActivePass() {
+        return hasActivePass;
     }
 
-    /**
-     * Returns whether no pass holds heap for accounts. It abandons one whose capture waits for a stalled operation, and that
-     * pass starts again after the stall.
-     */
-    boolean tryReleaseHeap() {
-        if (passCollector != null && onCaptureDecided != null && isStalled) {
-            passCollector = null;
-            onCaptureDecided = _ -> isBusy = false;
-        }
-        return passCollector == null;
-    }
-
-    void doWork(long nowNanos) {
-        if (onCaptureDecided == null || hasDecidedMore()) {
-            lastProgressNanos = nowNanos;
-        }
-        isStalled = nowNanos - lastProgressNanos >= STALL_NANOS;
+    void doWork() {
         serveWaitingPages();
         if (!isBusy && !waiting.isEmpty()) {
             if (waiting.element().query instanceof Query.Accounts query) {
@@ -85,36 +63,32 @@ final class SnapshotQueries {
                 startTotals();
             }
         }
-        if (onCaptureDecided != null && isWaitingForDecisions() && view.getDecidedPosition() >= capturedPosition) {
-            onCaptureDecided.accept(capturedPosition);
-            onCaptureDecided = null;
-            capturedPosition = NO_CAPTURE;
-        }
         if (!totalsScans.isEmpty()) {
             totalsScans.removeIf(scan -> scan.pending.isFinished() || tryStartScan(scan));
         }
     }
 
-    /** Also returns true if nothing is undecided. */
-    private boolean hasDecidedMore() {
-        long previousPosition = lastDecidedPosition;
-        lastDecidedPosition = view.getDecidedPosition();
-        return lastDecidedPosition != previousPosition || lastDecidedPosition == view.getExecutedPosition();
-    }
-
     private void serveWaitingPages() {
         if (!waiting.isEmpty()) {
-            waiting.removeIf(pending -> pending.isFinished() || cache.servePage(pending));
+            waiting.removeIf(pending -> pending.isFinished() || cache.servePage(pending) || tryDeferPage(pending));
         }
+    }
+
+    private boolean tryDeferPage(PendingQuery pending) {
+        long awaitedPosition = pending.query instanceof Query.Accounts query ? cache.findAwaitedPosition(query) : 0;
+        if (awaitedPosition != 0) {
+            onUndecided.accept(pending, awaitedPosition);
+        }
+        return awaitedPosition != 0;
     }
 
     /** The passes continue after a timeout, so that the retry finds its page in the cache. */
     private void startPass(Query.Accounts query, @Nullable AccountSnapshot earlier) {
         int ledger = view.getLedger();
         AccountCollector collector = cache.createCollector(query, earlier);
-        passCollector = collector;
+        hasActivePass = true;
         startCapture(
-                this::collectAccount,
+                collector,
                 captured -> view.getHistory()
                         .scan(
                                 queueSelector.get(),
@@ -129,18 +103,12 @@ final class SnapshotQueries {
                                             .filter(pending -> pending.query.position() == query.position())
                                             .forEach(pending -> fail(pending, cause));
                                     isBusy = false;
-                                    passCollector = null;
+                                    hasActivePass = false;
                                 }));
     }
 
-    private void collectAccount(long number, long balance, long overdraftLimit, int state) {
-        if (passCollector != null) {
-            passCollector.visitAccount(number, balance, overdraftLimit, state);
-        }
-    }
-
     private void finishPass(Query.Accounts query, AccountSnapshot snapshot) {
-        passCollector = null;
+        hasActivePass = false;
         if (snapshot.canAnswer(query)) {
             isBusy = false;
             cache.addSnapshot(snapshot);
@@ -172,8 +140,8 @@ final class SnapshotQueries {
         view.getHistory()
                 .scan(
                         queueSelector.get(),
-                        scanner -> pending.encodeAnswer(() ->
-                                scan.totals.computeTotals(scanner, pending.query.position(), scan.capturedPosition)),
+                        scanner -> pending.encodeAnswer(
+                                () -> scan.totals.computeTotals(scanner, pending.query.position(), scan.extent)),
                         pending::finish,
                         cause -> fail(pending, cause));
         return true;
@@ -183,9 +151,8 @@ final class SnapshotQueries {
         pending.fail(ErrorCode.LEDGER_UNAVAILABLE, "the replica cannot read its history: " + cause.getMessage());
     }
 
-    private void startCapture(AccountVisitor visitor, LongConsumer onDecided) {
+    private void startCapture(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
         isBusy = true;
-        onCaptureDecided = onDecided;
-        view.captureAccounts(visitor, position -> capturedPosition = position);
+        view.captureAccounts(visitor, onCaptured);
     }
 }

@@ -63,10 +63,20 @@ public final class UndoLog {
     /** Visits the operations in (afterPosition, toPosition] that changed the ledger. */
     static void visitAppliedOperations(
             HistoryScanner scanner, long afterPosition, long toPosition, BiConsumer<HistoryRecord, Operation> visitor) {
+        visitAppliedOperations(scanner, afterPosition, toPosition, _ -> true, visitor);
+    }
+
+    /** Visits only the operations whose positions satisfy isSelected. The others may be undecided. */
+    static void visitAppliedOperations(
+            HistoryScanner scanner,
+            long afterPosition,
+            long toPosition,
+            LongPredicate isSelected,
+            BiConsumer<HistoryRecord, Operation> visitor) {
         var decoder = new RecordDecoder();
         boolean found = afterPosition < toPosition && scanner.seekPosition(afterPosition + 1);
         for (; found && scanner.record.position <= toPosition; found = scanner.next()) {
-            if (decoder.decodeIfApplied(scanner.record)) {
+            if (isSelected.test(scanner.record.position) && decoder.decodeIfApplied(scanner.record)) {
                 visitor.accept(scanner.record, decoder.operation);
             }
         }

@@ -4,6 +4,7 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.engine.LedgerEngine;
 import com.hexmoor.server.engine.plan.HistoryIdRecords;
 import com.hexmoor.server.engine.state.Accounts;
+import com.hexmoor.server.query.CaptureExtent;
 import com.hexmoor.server.query.ReplicaQueries;
 import com.hexmoor.server.query.ReplicaView;
 import com.hexmoor.server.query.SegmentSummary;
@@ -35,6 +36,7 @@ import com.hexmoor.server.storage.ids.IdIndex;
 import com.hexmoor.server.wire.ReplicaReport;
 import java.math.BigInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -300,8 +302,9 @@ final class Replica implements ReplicaView {
     }
 
     @Override
-    public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
-        engine.captureAccounts(visitor, onCaptured);
+    public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
+        long position = getExecutedPosition();
+        engine.captureDecidedAccounts(visitor, undecided -> onCaptured.accept(new CaptureExtent(position, undecided)));
     }
 
     @Override

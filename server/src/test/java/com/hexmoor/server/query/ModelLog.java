@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** A random published order with arbitrary outcomes, and the naive answers to queries about it. */
 final class ModelLog {
@@ -47,8 +48,15 @@ final class ModelLog {
     }
 
     Map<Long, Reply.Account> computeAccounts(int ledger, long position) {
+        return computeAccounts(ledger, position, _ -> true);
+    }
+
+    /** Applies only the items whose positions satisfy isSelected. */
+    Map<Long, Reply.Account> computeAccounts(int ledger, long position, LongPredicate isSelected) {
         var accounts = new TreeMap<Long, Reply.Account>();
-        items.subList(0, (int) position).forEach(item -> applyItem(item, ledger, accounts));
+        items.subList(0, (int) position).stream()
+                .filter(item -> isSelected.test(item.position))
+                .forEach(item -> applyItem(item, ledger, accounts));
         return accounts;
     }
 

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** A replica with a real history and real queries, whose execution is copied from a {@link ModelLog}. */
@@ -118,14 +119,20 @@ final class ModelReplica implements ReplicaView {
     }
 
     @Override
-    public void captureAccounts(AccountVisitor visitor, LongConsumer onCaptured) {
-        var accounts =
-                new ArrayList<>(log.computeAccounts(ledger, executedPosition).values());
+    public void captureAccounts(AccountVisitor visitor, Consumer<CaptureExtent> onCaptured) {
+        var accounts = new ArrayList<>(log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position))
+                .values());
         Collections.shuffle(accounts, new Random(++captureCount));
         for (Reply.Account account : accounts) {
             visitor.visitAccount(account.number(), account.balance(), account.overdraftLimit(), account.state());
         }
-        onCaptured.accept(executedPosition);
+        onCaptured.accept(new CaptureExtent(
+                executedPosition,
+                positions.stream()
+                        .mapToLong(Long::longValue)
+                        .filter(this::isUndecided)
+                        .sorted()
+                        .toArray()));
     }
 
     @Override
@@ -140,6 +147,8 @@ final class ModelReplica implements ReplicaView {
 
     @Override
     public BigInteger getIssued() {
-        return log.computeTotal(ledger, executedPosition).issued();
+        return log.computeAccounts(ledger, executedPosition, position -> !isUndecided(position)).values().stream()
+                .map(account -> BigInteger.valueOf(account.balance()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
     }
 }

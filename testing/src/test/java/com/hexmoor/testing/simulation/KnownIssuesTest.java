@@ -134,6 +134,32 @@ class KnownIssuesTest {
         requirePayeeStatement();
     }
 
+    @Test
+    void pageOfUninvolvedAccountsIsReadWhileATransferWaits() {
+        submitOperation(new AccountOpening("USD", NEW_ACCOUNT + 1, 7, 0));
+        submitWaitingCredit(PAYER, 0);
+        List<Reply> involved = requestAccount(NEW_ACCOUNT);
+        List<Reply> uninvolved = requestAccount(NEW_ACCOUNT + 1);
+        scheduler.runFor(SECOND);
+        assertThat(uninvolved).as("the page without waiting transfers").hasSize(1);
+        assertThat(((Reply.Accounts) uninvolved.getFirst()).accounts())
+                .containsExactly(new Reply.Account(NEW_ACCOUNT + 1, 7, 0, 0));
+        assertThat(involved).isEmpty();
+
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::resume);
+        assertThat(scheduler.runUntil(() -> !involved.isEmpty(), 30 * SECOND)).isTrue();
+        assertThat(((Reply.Accounts) involved.getFirst()).accounts())
+                .containsExactly(new Reply.Account(NEW_ACCOUNT, 5, 0, 0));
+    }
+
+    private List<Reply> requestAccount(long account) {
+        var replies = new ArrayList<Reply>();
+        cluster.workload
+                .getAdmin()
+                .sendRequestWithRetries(new Request.ListAccounts(Request.LATEST, 0, account, 1, ""), replies::add);
+        return replies;
+    }
+
     /** Reads the statement of PAYEE in USD, which the transfer of submitWaitingCredit does not name. */
     private void requirePayeeStatement() {
         var request = new Request.ReadStatement(Request.LATEST, 0, PAYEE, 0, Long.MAX_VALUE, "", 10);

@@ -46,11 +46,13 @@ class StalledCaptureTest {
         requestAccounts(1000, "", replies);
         cluster.runFor(1);
         assertThat(replies).singleElement().isInstanceOf(Reply.Accounts.class);
-        assertThat(namedReplies).isEmpty();
+        assertThat(namedReplies).hasSize(3).hasOnlyElementsOfType(Reply.Accounts.class);
 
         lost.forEach(SimulatedMachine::resume);
         cluster.runFor(5);
-        assertThat(namedReplies).hasSize(3).hasOnlyElementsOfType(Reply.Accounts.class);
+        requestAccounts(500, "", replies);
+        cluster.runFor(1);
+        assertThat(namedReplies).containsOnly(replies.getLast());
         cluster.auditCluster();
     }
 

@@ -5,9 +5,9 @@ import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.server.storage.AccountVisitor;
 import java.util.Arrays;
 
-/** One snapshot of all accounts for a query. An account with undecided operations is visited when they are decided. */
+/** One snapshot of all accounts for a common checkpoint. An account with undecided operations is visited when they are decided. */
 public final class AccountCapture extends UndecidedAccounts {
-    private static final int STEP_SLOTS = 65_536;
+    static final int STEP_SLOTS = 65_536;
 
     private final AccountVisitor visitor;
     private final Runnable onCaptured;

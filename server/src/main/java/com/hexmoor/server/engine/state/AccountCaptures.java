@@ -6,6 +6,7 @@ import com.hexmoor.server.storage.AccountVisitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The captures of a ledger's accounts that are in progress. Their completion callbacks run in {@link #doWork}. */
@@ -15,6 +16,7 @@ public final class AccountCaptures {
     private final Accounts accounts;
     private final DependencyGraph graph;
     private final List<AccountCapture> captures = new ArrayList<>();
+    private final List<DecidedCapture> decidedCaptures = new ArrayList<>();
     private final ArrayDeque<Runnable> completedHashCallbacks = new ArrayDeque<>();
     private long nextStepNanos;
 
@@ -27,6 +29,10 @@ public final class AccountCaptures {
         captures.add(new AccountCapture(accounts, graph, visitor, onCaptured));
     }
 
+    public void captureDecidedAccounts(AccountVisitor visitor, Consumer<long[]> onCaptured) {
+        decidedCaptures.add(new DecidedCapture(accounts, graph, visitor, onCaptured));
+    }
+
     public void captureHash(LongConsumer onCaptured) {
         AccountHash.capture(accounts, graph, hash -> completedHashCallbacks.add(() -> onCaptured.accept(hash)));
     }
@@ -36,13 +42,16 @@ public final class AccountCaptures {
         while (!completedHashCallbacks.isEmpty()) {
             completedHashCallbacks.remove().run();
         }
-        if (captures.isEmpty()) {
+        if (captures.isEmpty() && decidedCaptures.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextStepNanos) {
             // A completion callback may start another capture.
             List.copyOf(captures).stream().filter(AccountCapture::advance).forEach(captures::remove);
-            boolean scanning = captures.stream().anyMatch(AccountCapture::isScanning);
+            List.copyOf(decidedCaptures).stream()
+                    .filter(DecidedCapture::advanceScan)
+                    .forEach(decidedCaptures::remove);
+            boolean scanning = !decidedCaptures.isEmpty() || captures.stream().anyMatch(AccountCapture::isScanning);
             nextStepNanos = nowNanos + (scanning ? AccountTable.Snapshot.STEP_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
         }
         return nextStepNanos;

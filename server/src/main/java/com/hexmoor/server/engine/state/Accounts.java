@@ -342,6 +342,13 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
         }
     }
 
+    /** Returns the balance of an account that has a tag, without the amounts of its undecided operations. */
+    long computeDecidedBalance(long account) {
+        int tag = getTag(account, table.find(account));
+        AccountQueue queue = sums.findQueue(tag);
+        return queue == null ? sums.getDecidedBalance(tag) : queue.sumCommittedAmounts();
+    }
+
     int getTag(long account, long slot) {
         return sums.resolveTag(table.getTag(slot), account);
     }
