@@ -9,8 +9,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 |---|---|
 | Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
 | Segment receipts | An unconfirmed copy can confirm one, so an altered segment might become the archived copy. |
-| The previous store's owner | A store with a missing or different owner may count as fully copied. |
-| `restore` | It may exit 0 at an earlier position if an added ledger's whole prefix is lost, or the last records of a restored cluster that never started. |
 | `LogCommand.copyEntries` | An empty page before `--to`, if a server can return one, would end the export with exit code 0. |
 
 ## Possible crash or hang

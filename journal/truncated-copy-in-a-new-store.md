@@ -14,4 +14,7 @@ Only reports about objects that the previous store may supply are suppressed.
 
 **Cost.** After a change of `archive_url`, each replica reads its ledger's archive once, on the scrub's queue. A failed attempt continues where it ended; a restart begins again.
 
+A later reading suspected that a previous store with a missing or different owner counts as copied. It does only if the new store has every segment and id file intact;
+`partlyMovedStoreIsStillNeeded` and `previousStoreOfAnotherLogIsNeitherCopiedNorReleased` show the other case.
+
 **Tests.** `ArchiveUrlChangeTest.truncatedCopiesAreReplaced`, `partlyMovedStoreIsStillNeeded` and `lossOfANewSegmentIsReportedWhileTheCopyIsPending`.

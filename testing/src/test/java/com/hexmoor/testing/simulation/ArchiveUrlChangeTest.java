@@ -9,6 +9,7 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,30 @@ class ArchiveUrlChangeTest {
 
         copyObjects();
         cluster.runFor(10);
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+    }
+
+    @Test
+    void previousStoreOfAnotherLogIsNeitherCopiedNorReleased() {
+        cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        Map<String, byte[]> states = new TreeMap<>(oldStore.getObjects().subMap("cluster/", "cluster0"));
+        oldStore.getObjects().keySet().removeAll(states.keySet());
+        // The last field of a state's key is the id of its log.
+        oldStore.getObjects().put("cluster/states/%016x-%016x-%016x".formatted(1, 1, 7), new byte[20]);
+        String foreignKey = "ledgers/USD/history/00000000/0000000000000005.segment";
+        assertThat(listSealedKeys()).contains(foreignKey);
+        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
+            machine.start(NodeFactory::createNode);
+        }
+        cluster.runFor(30);
+        assertThat(listProblemsAndWarnings()).anyMatch(text -> text.contains("previous archive"));
+        assertThat(newStore.getObjects().keySet()).doesNotContain(foreignKey);
+
+        oldStore.getObjects().subMap("cluster/", "cluster0").clear();
+        oldStore.getObjects().putAll(states);
+        cluster.runFor(10);
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
     }
 

@@ -135,6 +135,7 @@ class ArchivedConfigurationTest {
         cluster.commitTransfers("USD", 10);
         assertThat(archive.getObjects().keySet().removeIf(key -> key.startsWith("ledgers/CHF/")))
                 .isTrue();
+        archive.delete("cluster/archived-ledgers/CHF");
 
         var backup = new ClusterBackup(archive);
 

@@ -292,6 +292,39 @@ class RestoreCommandTest {
                         "restored at position " + expectedPosition + "\n", "[CHF] were added after", "no longer needs");
     }
 
+    @Test
+    void addedLedgerWithoutAnyOfItsObjectsNeedsConsent() throws IOException {
+        DamageCluster cluster = new DamageCluster(RestoredBackupTest.SETTINGS);
+        cluster.commitTransfers("USD", 100);
+        long expectedPosition = cluster.started.getDecidedPosition();
+        new Reconfiguration(cluster.context, cluster.started.workload, 1)
+                .changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+        cluster.runFor(10);
+        cluster.commitTransfers("USD", 100);
+        Map<String, byte[]> objects = cluster.context.getCluster().getArchive().getObjects();
+        objects.keySet().removeIf(name -> name.startsWith("ledgers/CHF/"));
+        writeArchive("added", objects);
+
+        assertThat(runRestore(1, "added", "first")).contains("no history of ledger CHF", "--accept-data-loss");
+        assertThat(runRestore(0, "added", "first", "--accept-data-loss"))
+                .contains("restored at position " + expectedPosition + "\n");
+    }
+
+    @Test
+    void lostLastRecordsOfAClusterThatNeverStartedNeedConsent() throws IOException {
+        // The records after an early snapshot take several objects.
+        removeSnapshotsAfter(position - 500);
+        runRestore(0, "old", "first");
+        try (Stream<Path> pieces = Files.list(getNewPath("first", "ledgers/USD/restore/records"))) {
+            Files.delete(pieces.sorted().toList().getLast());
+        }
+
+        assertThat(runRestore(1, "first", "second")).contains("ledgers/USD/restore/records/", "--accept-data-loss");
+        assertThat(runRestore(0, "first", "second", "--accept-data-loss"))
+                .contains("no longer needs")
+                .doesNotContain("restored at position " + position + "\n");
+    }
+
     /** Another receipt has the same effect as another ledger's segment with this one's number and positions. */
     @ParameterizedTest
     @ValueSource(ints = {0, -2})

@@ -1,5 +1,6 @@
 package com.hexmoor.server.replica.backup;
 
+import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.sequencer.ArchivedState;
 import com.hexmoor.server.sequencer.RestoredState;
@@ -78,7 +79,8 @@ public final class ClusterBackup {
                 .reduce(state.position(), Math::min);
         position = known.size() == codes.size()
                 ? completePosition
-                : findPositionBeforeCreation(source, known, listedExtents.get(known.size()), completePosition);
+                : findPositionBeforeCreation(
+                        source, known, listed.get(known.size()), listedExtents.get(known.size()), completePosition);
         lastKnownPosition = listedExtents.stream()
                 .mapToLong(ArchivedHistory.Extent::listedPosition)
                 .reduce(state.position(), Math::max);
@@ -93,6 +95,7 @@ public final class ClusterBackup {
                 limitingLedgers.add(code);
             }
         }
+        checkRestoredPosition();
         int firstAbsentIndex =
                 mapper.mapItems(known, ledger -> ledger.existsAt(position)).indexOf(false);
         ledgers = firstAbsentIndex < 0 ? known : known.subList(0, firstAbsentIndex);
@@ -101,20 +104,43 @@ public final class ClusterBackup {
         }
     }
 
+    /** The archive of a restored cluster had every record through restored_position before that cluster started. */
+    private void checkRestoredPosition() {
+        long restoredPosition = ClusterToml.parseUnvalidated(state.configuration(), ArchivedState.KEY)
+                .settings()
+                .getLong("restored_position", 0);
+        if (position < restoredPosition) {
+            damage.add("the old cluster was itself restored at position %d, but objects in %s are missing or damaged"
+                    .formatted(
+                            restoredPosition,
+                            limitingLedgers.stream()
+                                    .distinct()
+                                    .map(RestoreImage::getRecordDirectory)
+                                    .toList()));
+        }
+    }
+
     /**
-     * The ledger that follows known has emptyExtent, so the restore must end before its creation. That is the first position
+     * emptyLedger follows known and has emptyExtent, so the restore must end before its creation. That is the first position
      * at which no earlier ledger has a record.
      */
     private long findPositionBeforeCreation(
-            Archive source, List<LedgerBackup> known, ArchivedHistory.Extent emptyExtent, long maxPosition) {
+            Archive source,
+            List<LedgerBackup> known,
+            LedgerBackup emptyLedger,
+            ArchivedHistory.Extent emptyExtent,
+            long maxPosition) {
         String code = state.layout().ledgers().get(known.size());
         String cause = "the archive has no history of ledger " + code
-                + (emptyExtent.damage() == null ? " yet" : ": " + emptyExtent.damage());
+                + (emptyExtent.damage() != null
+                        ? ": " + emptyExtent.damage()
+                        : emptyLedger.hasUploadMarker ? "" : " yet");
         if (known.isEmpty() || state.layout().version() == 0) {
             throw new IllegalArgumentException(cause);
         }
         long creationBound = state.getCreationBound(known.size());
         if (creationBound == 0
+                || emptyLedger.hasUploadMarker
                 || emptyExtent.damage() != null
                 || !ArchivedSnapshot.listSnapshots(source, code).isEmpty()) {
             damage.add(cause + ", and its objects may have been lost");

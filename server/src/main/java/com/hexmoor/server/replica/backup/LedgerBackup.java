@@ -32,6 +32,9 @@ final class LedgerBackup {
 
     private static final int SCAN_PIECE_BYTES = 1 << 20;
 
+    /** It is written after the ledger's first objects, so it is read before {@link #findExtent} lists them. */
+    final boolean hasUploadMarker;
+
     private final Archive source;
     private final int ledger;
     private final String ledgerCode;
@@ -47,6 +50,7 @@ final class LedgerBackup {
         this.source = source;
         this.ledgerCode = ledgerCode;
         history = new ArchivedHistory(source, ledgerCode);
+        hasUploadMarker = history.hasUploadMarker();
         sourceImage = new RestoreImage(source, ledgerCode);
         restoredPosition = sourceImage.findEndPosition();
     }

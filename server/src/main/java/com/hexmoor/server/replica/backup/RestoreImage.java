@@ -29,14 +29,14 @@ record RestoreImage(Archive archive, String ledgerCode) {
 
     /** Returns the restored position, or 0 if the ledger has no image. */
     long findEndPosition() {
-        return archive.list(getDirectory("records"), "", Integer.MAX_VALUE).stream()
+        return archive.list(getRecordDirectory(ledgerCode), "", Integer.MAX_VALUE).stream()
                 .filter(name -> name.matches("[0-9a-f]{16}"))
                 .mapToLong(HexFormat::fromHexDigitsToLong)
                 .reduce(0, Math::max);
     }
 
     ArchivedSnapshot getSnapshot() {
-        return new ArchivedSnapshot(archive, getDirectory("snapshot"));
+        return new ArchivedSnapshot(archive, getDirectory(ledgerCode, "snapshot"));
     }
 
     /** Returns the number of accounts at the restored position. It reads the checkpoint and all records. */
@@ -71,7 +71,7 @@ record RestoreImage(Archive archive, String ledgerCode) {
     void addRecords(long afterPosition, long endPosition, ByteWriter records) {
         ChecksummedObjects.writeAndVerify(
                 archive,
-                getDirectory("records") + formatName(endPosition),
+                getRecordDirectory(ledgerCode) + formatName(endPosition),
                 OwnerMark.encodeMark(ledgerCode, new ByteWriter().writeVarint(afterPosition))
                         .writeBytes(records));
     }
@@ -81,7 +81,7 @@ record RestoreImage(Archive archive, String ledgerCode) {
         ByteReader stored = findRecords(afterPosition);
         if (stored == null) {
             throw new ArchiveException(
-                    ArchiveException.Kind.MISSING, getDirectory("records") + formatName(afterPosition), null);
+                    ArchiveException.Kind.MISSING, getRecordDirectory(ledgerCode) + formatName(afterPosition), null);
         }
         var records = new ByteWriter(stored.getRemaining());
         var idResults = new HashMap<Long, Optional<Original>>();
@@ -100,7 +100,7 @@ record RestoreImage(Archive archive, String ledgerCode) {
     /** Like {@link #readPiece}, with the id results among the records. Returns null if no intact object has them. */
     @Nullable
     ByteReader findRecords(long afterPosition) {
-        String directory = getDirectory("records");
+        String directory = getRecordDirectory(ledgerCode);
         List<String> names = archive.list(directory, formatName(afterPosition), 1);
         ByteReader records = names.isEmpty() ? null : ChecksummedObjects.read(archive, directory + names.getFirst());
         return records == null || records.readVarint() > afterPosition || !OwnerMark.verifyMark(ledgerCode, records)
@@ -108,7 +108,11 @@ record RestoreImage(Archive archive, String ledgerCode) {
                 : records;
     }
 
-    private String getDirectory(String name) {
+    static String getRecordDirectory(String ledgerCode) {
+        return getDirectory(ledgerCode, "records");
+    }
+
+    private static String getDirectory(String ledgerCode, String name) {
         return "ledgers/" + ledgerCode + "/restore/" + name + "/";
     }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * ledgers/CODE/history/NUMBER_DIVIDED_BY_4096/NUMBER.segment, .segment.receipt, .marks and .summary
  * ledgers/CODE/tails/AFTER_POSITION-LAST_POSITION
  * ledgers/CODE/end-position
+ * cluster/archived-ledgers/CODE
  * </pre>
  */
 public final class ArchivedHistory {
@@ -173,6 +174,21 @@ public final class ArchivedHistory {
         if (position > readEndPosition()) {
             ChecksummedObjects.write(objects, endPositionKey, new ByteWriter().writeVarint(position));
         }
+    }
+
+    /** Records outside the ledger's prefix that it has history there, which distinguishes a lost prefix from a new ledger. */
+    void createUploadMarker() {
+        if (!hasUploadMarker()) {
+            ChecksummedObjects.write(objects, getUploadMarkerKey(), new ByteWriter().writeString(ledgerCode));
+        }
+    }
+
+    public boolean hasUploadMarker() {
+        return objects.getSize(getUploadMarkerKey()) != Archive.ABSENT;
+    }
+
+    private String getUploadMarkerKey() {
+        return "cluster/archived-ledgers/" + ledgerCode;
     }
 
     /** Returns 0 if the record is missing or damaged. */

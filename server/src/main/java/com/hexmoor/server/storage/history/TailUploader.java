@@ -77,11 +77,16 @@ final class TailUploader {
         boolean hasBacklog = context.store.sealed.segmentCount() - uploaded.segmentCount() > MAX_BACKLOG_SEGMENTS;
         long takeoverPosition = hasBacklog ? -1 : context.getRank() == 0 ? through.position() : previousTargetPosition;
         int sample = context.runtime.getRandom().nextInt(Integer.MAX_VALUE);
+        // Before the first change of the layout, a restore omits no ledger.
+        boolean needsMarker = context.runtime.getCluster().layout().version() > 0;
         context.compute(
                 queue,
                 scanner -> {
                     long endPosition = runRound(scanner, uploaded.lastPosition(), through, takeoverPosition, sample);
                     archive.recordEndPosition(endPosition);
+                    if (needsMarker && endPosition > 0) {
+                        archive.createUploadMarker();
+                    }
                     return endPosition;
                 },
                 endPosition -> finishRound(endPosition, through.position()),
