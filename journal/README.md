@@ -259,7 +259,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [slow-link-pages](slow-link-pages.md) | `log export` never finished a page on a slow link |
 | [slow-name-server](slow-name-server.md) | A slow name server kept the relays unsubscribed |
 | [slow-uplink](slow-uplink.md) | A large submission never arrived over a slow uplink |
-| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skips a snapshot that ends at the restored position |
+| [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skipped a snapshot that ended at the restored position |
 | [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |

@@ -21,3 +21,4 @@ If a ledger has lost its first records and has no snapshot, the restore ends bef
 
 For the cluster's first ledger, the position before its creation is 0, which has no ledger and no operation, so `restore` still fails. `lostFirstSegmentWithoutASnapshotIsRestoredWithConsent` is the expected failure.
 Any later position needs the lost records: without them the ledger's balances are not those of serial execution, and without the ledger its FX transfers keep single legs.
+A common checkpoint could give the balances, but not the lost records, by which a retry of their ids is recognized and gets its result.

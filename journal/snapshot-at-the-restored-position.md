@@ -1,15 +1,19 @@
-# `restore` skips a snapshot that ends at the restored position
+# `restore` skipped a snapshot that ended at the restored position
 
 **Found by** a model's reading of `LedgerBackup`, and shown in the simulator.
 
 **How it showed.** The newest snapshot ended at the log's last position, 2,048, and a segment after the previous snapshot was lost. The history was unreadable after position 1,454.
 
-**Cause.** The new log starts at the restored position with checksum 0. A replica gets that cursor from the mark after the snapshot, so the snapshot must end earlier.
+**Cause.** The new log starts at the restored position with checksum 0. A replica gets that cursor from the mark after the snapshot, so the snapshot had to end earlier.
 
-**Test.** `RestoredBackupTest.snapshotAtTheRestoredPositionNeedsNoEarlierSegment` is expected to fail.
+**Failed attempt.** Accepting an equal position passed the first test. With a snapshot that was opened a second later, its files had the old log's checksum at that position,
+and the restored replicas refused the new log as contradicting them.
 
-## Why it stays open
+**Fix.** `restore` accepts an equal position, and `Inbox` reports checksum 0 at `restored_position`, whatever the source of its input. The image always has a piece with the last position,
+which gives the image its end and the new log its first batch time.
 
-Accepting an equal position made that test pass, and was undone. By reading, a snapshot whose journal has the old log's mark at that position keeps it, because
-`HistoryTail.appendMark` and `Inbox.addHistory` ignore a mark that does not advance. The replica would then refuse the new log's first batch, also with an intact archive.
-A fix must replace that mark, which was not tried. The case needs a lost archived object, and `restore` names it and asks for consent.
+**Rejected, not built.** Replacing the mark would have to change the journal, the segment's marks and the checkpoint's cursor.
+
+**Cost.** A cluster that this `restore` has created needs nodes of this build.
+
+**Tests.** `RestoredBackupTest.snapshotAtTheRestoredPositionNeedsNoEarlierSegment` and `clusterContinuesFromASnapshotWithTheOldLogsLastMark`.

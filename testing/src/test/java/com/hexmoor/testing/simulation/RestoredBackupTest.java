@@ -13,9 +13,10 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.config.ClusterConfig;
 import com.hexmoor.server.replica.backup.ClusterBackup;
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.replica.snapshot.SnapshotManifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedCluster;
+import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
@@ -86,7 +87,6 @@ class RestoredBackupTest {
     }
 
     @Test
-    @ExpectedFailure("is unreadable after position")
     void snapshotAtTheRestoredPositionNeedsNoEarlierSegment() {
         List<LedgerOperation> transfers = createTransfers(Math.toIntExact(2048 - old.started.getDecidedPosition()));
         commitOperations(old.context, old.started.workload, transfers);
@@ -108,6 +108,50 @@ class RestoredBackupTest {
         List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
         assertThat(log).hasSize(2349);
         assertThat(log.getLast().result().duplicate()).isTrue();
+    }
+
+    /** An outage delays the snapshot until its files have the old log's checksum at the restored position. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 6})
+    void clusterContinuesFromASnapshotWithTheOldLogsLastMark(int outageSeconds) {
+        commitOperations(
+                old.context,
+                old.started.workload,
+                createTransfers(Math.toIntExact(2047 - old.started.getDecidedPosition())));
+        oldArchive.setWriteListener(key -> {
+            if (key.matches("ledgers/USD/checkpoints/.*800\\.accounts")) {
+                oldArchive.setFailureProbability(1);
+            }
+        });
+        old.started.workload.submitOperations(old.started.workload.getAdmin(), createTransfers(1));
+        old.runFor(outageSeconds);
+        oldArchive.setWriteListener(_ -> {});
+        oldArchive.setFailureProbability(0);
+        old.runFor(30);
+        List<LogEntry> expected = new FinalAudit(old.context, old.started.workload.getAdmin()).readLog();
+
+        SimulationContext restored = restoreCluster();
+        SnapshotManifest manifest = SnapshotManifest.decode(Objects.requireNonNull(
+                ChecksummedObjects.read(restored.getCluster().getArchive(), "ledgers/USD/restore/snapshot/manifest")));
+        assertThat(manifest.endPosition()).isEqualTo(2048);
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+        // One replica then loads its own files at that position, and another gets it from a sibling.
+        List<SimulatedMachine> replicas =
+                restored.findMachines(node -> node.ledgers().contains(0));
+        replicas.subList(0, 2).forEach(SimulatedMachine::crash);
+        replicas.get(1).setDisk(new SimulatedDisk(restored.getRandom().source()));
+        replicas.subList(0, 2).forEach(machine -> machine.start(NodeFactory::createNode));
+        restored.getScheduler().runFor(20 * SECOND);
+        Workload workload = new Workload(restored);
+        commitOperations(restored, workload, createTransfers(300));
+
+        assertThat(replicas)
+                .map(machine -> machine.getStatus().replicas().getFirst().position())
+                .containsOnly(2348L);
+        List<LogEntry> log = new FinalAudit(restored, workload.getAdmin()).readLog();
+        assertThat(log).hasSize(2348);
+        assertThat(log.subList(0, 2048)).isEqualTo(expected);
     }
 
     @Test

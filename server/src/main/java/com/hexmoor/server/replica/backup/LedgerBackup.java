@@ -92,7 +92,9 @@ final class LedgerBackup {
         SnapshotManifest snapshot = copySnapshot(image, position, lostIds);
         // The replicas seal and upload the later history and ids again as they execute it.
         long inheritedPosition = snapshot == null ? 0 : snapshot.endPosition();
-        var boundaries = new ArrayList<>(List.of(snapshot == null ? 0 : snapshot.decidedPosition(), position));
+        // The last piece gives the image its end position and its time, even if the snapshot has every record.
+        long startPosition = snapshot == null ? 0 : Math.min(snapshot.decidedPosition(), position - 1);
+        var boundaries = new ArrayList<>(List.of(startPosition, position));
         boundaries.addAll(1, history.listSegmentEnds(boundaries.getFirst(), position));
         // A replica that needed the receipt of an inherited segment could not upload without the old archive.
         long segmentCount = snapshot == null
@@ -114,7 +116,7 @@ final class LedgerBackup {
                         .toList());
     }
 
-    /** Copies the newest intact snapshot that ends before position, and returns its manifest, or null. */
+    /** Copies the newest intact snapshot that ends at or before position, and returns its manifest, or null. */
     private @Nullable SnapshotManifest copySnapshot(
             RestoreImage image, long position, ClusterBackup.LostIdHandler lostIds) {
         var snapshots = new ArrayList<>(ArchivedSnapshot.listSnapshots(source, ledgerCode));
@@ -122,7 +124,7 @@ final class LedgerBackup {
         for (ArchivedSnapshot snapshot : snapshots) {
             try {
                 SnapshotManifest manifest = snapshot.readManifest();
-                if (manifest != null && manifest.endPosition() < position) {
+                if (manifest != null && manifest.endPosition() <= position) {
                     String lostKey = snapshot.findLostIdFile(manifest, ledgerCode);
                     if (lostKey != null && !lostIds.acceptLoss(lostKey, history.hasAllSegments())) {
                         continue;

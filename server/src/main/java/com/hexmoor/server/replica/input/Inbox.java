@@ -32,12 +32,20 @@ public final class Inbox {
 
     private final ArrayDeque<Item> newerItems = new ArrayDeque<>();
     private LogCursor cursor = LogCursor.START;
+    private long restoredPosition;
     private int historyItemBytes = Integer.MAX_VALUE;
     private long byteCount;
 
-    /** Returns the end of the received input. */
+    /**
+     * Returns the end of the received input. The log of a restored cluster starts at restoredPosition with checksum 0, whereas
+     * a snapshot of the old cluster, or the history of a sibling that loaded one, can end there with the old log's checksum.
+     */
     public LogCursor getCursor() {
-        return cursor;
+        return cursor.position() == restoredPosition ? new LogCursor(restoredPosition, 0) : cursor;
+    }
+
+    void setRestoredPosition(long restoredPosition) {
+        this.restoredPosition = restoredPosition;
     }
 
     /** Sets where the input starts, before any is added. */
@@ -65,7 +73,7 @@ public final class Inbox {
 
     /** Adds the slice if it starts at the cursor, and returns whether it does. */
     public boolean addSlice(LogCursor start, LogCursor end, ByteReader sliceItems, boolean live) {
-        if (!start.equals(cursor)) {
+        if (!start.equals(getCursor())) {
             return false;
         }
         cursor = end;

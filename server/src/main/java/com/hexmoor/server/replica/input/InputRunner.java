@@ -105,6 +105,7 @@ public final class InputRunner {
                                 ledger, runtime.getSelf().ledgers()));
         historyByteCost = TURN_BYTES / historyTurnBytes;
         inbox.setHistoryItemBytes((int) Math.min(TURN_BYTES, historyTurnBytes));
+        inbox.setRestoredPosition(runtime.getCluster().settings().getLong("restored_position", 0));
         inbox.setCursor(engine.getCursor());
         prefetcher = new HistoryPrefetcher(history, inbox, memory.getMaxInboxBytes());
         balances = new BalanceReader(ledger, engine, history, runtime.createBackgroundQueue("balance-undo"), memory);
