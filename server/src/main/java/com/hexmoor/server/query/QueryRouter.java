@@ -11,6 +11,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.wire.ClusterHealth;
+import com.hexmoor.server.wire.FeedProtocol;
 import com.hexmoor.server.wire.MessageType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +37,6 @@ final class QueryRouter {
     /** A replica also reports progress while its disk hangs, so that delays the second replica only this long. */
     private static final long MAX_PROGRESS_DELAY_NANOS = 2_000_000_000;
 
-    private static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
     private static final long CHECK_INTERVAL_NANOS = 10_000_000;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
 
@@ -184,7 +184,7 @@ final class QueryRouter {
     private boolean awaitsSecondAnswer(Call call, long nowNanos) {
         long waitNanos = nowNanos - call.answerNanos;
         boolean areAllSilent = call.untriedNodes.isEmpty() && nowNanos >= call.hedgeNanos;
-        if ((areAllSilent && waitNanos >= SECOND_ANSWER_TIMEOUT_NANOS)
+        if ((areAllSilent && waitNanos >= FeedProtocol.SECOND_ANSWER_TIMEOUT_NANOS)
                 || waitNanos >= call.caller.deadlineNanos() - nowNanos) {
             return false;
         }

@@ -11,35 +11,29 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes balance reads to replicas and their answers back. All items of a request get the relay's position at one
+ * Routes balance reads to replicas. All items of a request get the relay's position at one
  * moment, which is what makes a read of several ledgers one snapshot. If those ledgers have different relays, each relay
  * gets the same target position, and uses the end of the first batch that reaches it.
  */
-final class BalanceRouter implements ResultStream.Handler {
+final class BalanceRouter {
     private static final int REQUEST_OVERHEAD_BYTES = 128;
 
     /** The request waits for targetPosition until deadlineNanos, and for minPosition without a limit. */
     private record WaitingRead(
             Link gateway, long minPosition, long targetPosition, long deadlineNanos, ByteReader items, int byteCount) {}
 
-    private final Gateways gateways;
-    private final IntFunction<@Nullable ReplicaPeer> findReader;
+    final BalanceVotes votes;
+
+    private final LedgerPeers peers;
     private final long maxWaitingBytes;
     private final ArrayDeque<WaitingRead> waiting = new ArrayDeque<>();
     private final List<ReplicaPeer> readers = new ArrayList<>();
     private long waitingBytes;
 
-    // A ring of the reads in flight, by the item id that the replica sees. An overwritten read is never answered.
-    private final @Nullable Link[] gatewayLinks;
-    private final long[] gatewayItemIds;
-    private long nextItemId;
-
-    BalanceRouter(Gateways gateways, IntFunction<@Nullable ReplicaPeer> findReader, RelayLimits limits) {
-        this.gateways = gateways;
-        this.findReader = findReader;
+    BalanceRouter(Gateways gateways, LedgerPeers peers, RelayLimits limits) {
+        this.peers = peers;
         maxWaitingBytes = limits.heldBytes() / 2;
-        gatewayLinks = new Link[Math.max(limits.windowPositions() / 16, 256)];
-        gatewayItemIds = new long[gatewayLinks.length];
+        votes = new BalanceVotes(gateways, Math.max(limits.windowPositions() / 16, 256), peers::requestInputChecksums);
     }
 
     void addRequest(Link gateway, ByteReader message, long nowNanos) {
@@ -61,18 +55,7 @@ final class BalanceRouter implements ResultStream.Handler {
 
     /** Dispatches the reads that are due, and returns the earliest deadline of the others. */
     long onTick(LogCursor head, long nowNanos) {
-        return dispatchReads(head, true, nowNanos);
-    }
-
-    @Override
-    public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-        int index = (int) (itemId % gatewayLinks.length);
-        Link gateway = gatewayLinks[index];
-        ResultStream results =
-                gateway != null && nextItemId - itemId <= gatewayLinks.length ? gateways.findResults(gateway) : null;
-        if (results != null) {
-            results.addBalance(gatewayItemIds[index], position, state, balance, overdraftLimit);
-        }
+        return Math.min(dispatchReads(head, true, nowNanos), votes.expireVotes(nowNanos));
     }
 
     private long dispatchReads(LogCursor head, boolean isTick, long nowNanos) {
@@ -99,22 +82,19 @@ final class BalanceRouter implements ResultStream.Handler {
 
     private void dispatchItems(WaitingRead read, LogCursor head, long nowNanos) {
         while (read.items.hasRemaining()) {
-            long itemId = nextItemId++;
-            int index = (int) (itemId % gatewayLinks.length);
-            gatewayLinks[index] = read.gateway;
-            gatewayItemIds[index] = read.items.readVarint();
-            ReplicaPeer reader = findReader.apply(read.items.readVarintAsInt());
+            long gatewayItemId = read.items.readVarint();
+            int ledger = read.items.readVarintAsInt();
             long account = read.items.readVarint();
-            if (reader == null) {
-                onBalance(itemId, head.position(), ResultStream.STATE_RETRY, 0, 0);
-                continue;
-            }
-            if (reader.balanceReads.isEmpty()) {
-                readers.add(reader);
-            }
-            reader.balanceReads.writeVarint(itemId).writeVarint(account);
-            if (reader.balanceReads.getLength() > reader.node.output.getMaxPayloadBytes() / 2) {
-                reader.writeSections(head, nowNanos);
+            List<ReplicaPeer> ledgerReaders = peers.findReaders(ledger);
+            long itemId = votes.startVote(read.gateway, gatewayItemId, ledger, ledgerReaders.size());
+            for (ReplicaPeer reader : ledgerReaders) {
+                if (reader.balanceReads.isEmpty()) {
+                    readers.add(reader);
+                }
+                reader.balanceReads.writeVarint(itemId).writeVarint(account);
+                if (reader.balanceReads.getLength() > reader.node.output.getMaxPayloadBytes() / 2) {
+                    reader.writeSections(head, nowNanos);
+                }
             }
         }
     }

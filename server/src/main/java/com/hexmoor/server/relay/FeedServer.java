@@ -52,7 +52,7 @@ final class FeedServer {
         exchange = role.getExchange();
         peers = new LedgerPeers(
                 context.runtime(), feeds, role, () -> receivedCursor.position(), context.onServedLedgersChanged());
-        balances = new BalanceRouter(context.gateways(), peers::findReader, limits);
+        balances = new BalanceRouter(context.gateways(), peers, limits);
         sender = new FeedSender(context, peers, window, balances);
     }
 
@@ -121,13 +121,13 @@ final class FeedServer {
             switch (kind) {
                 case FeedProtocol.PUBLICATION_NUMBER -> replica.setPublicationNumber(body.readVarint());
                 case FeedProtocol.PUBLISH -> onPublication(replica, Publication.decode(ledger, body), nowNanos);
-                case FeedProtocol.BALANCES -> ResultStream.decode(body, balances);
+                case FeedProtocol.BALANCES -> ResultStream.decode(body, balances.votes.createHandler(nowNanos));
                 case FeedProtocol.REPORT ->
                     peers.getOrCreateMonitor(ledger).onReport(replica, ReplicaReport.decode(body), window, nowNanos);
                 case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
                 case FeedProtocol.REQUEST_INPUT_CHECKSUMS ->
-                    peers.getOrCreateMonitor(ledger).divergence.onChecksumRequest();
+                    peers.requestInputChecksums(ledger);
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
                 case FeedProtocol.DETACH -> peers.detachReplica(replica);
                 default -> throw new IllegalStateException("unknown publication section kind=" + kind);

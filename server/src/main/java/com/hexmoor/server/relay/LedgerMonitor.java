@@ -42,7 +42,7 @@ final class LedgerMonitor {
     private final long reportSlackNanos;
     private final long silenceTimeoutNanos;
     private final List<ReplicaPeer> live = new ArrayList<>();
-    private @Nullable ReplicaPeer reader;
+    private final List<ReplicaPeer> readers = new ArrayList<>();
 
     LedgerMonitor(NodeRuntime runtime, long servedSincePosition) {
         this.runtime = runtime;
@@ -53,14 +53,15 @@ final class LedgerMonitor {
         silenceTimeoutNanos = FeedProtocol.getSilenceTimeoutNanos(cluster);
     }
 
-    @Nullable
-    ReplicaPeer getReader() {
-        return reader != null && reader.node.link.isOpen() ? reader : null;
+    /** Returns the replicas that each balance read goes to. */
+    List<ReplicaPeer> getReaders() {
+        readers.removeIf(reader -> !reader.node.link.isOpen());
+        return readers;
     }
 
     void removeReplica(ReplicaPeer replica) {
         replicas.remove(replica);
-        reader = replica.equals(reader) ? null : reader;
+        readers.remove(replica);
     }
 
     void onReport(ReplicaPeer replica, ReplicaReport report, BatchWindow window, long nowNanos) {
@@ -93,12 +94,7 @@ final class LedgerMonitor {
         }
         live.sort(Comparator.comparingLong(replica -> replica.lagNanos));
         ReplicaPeer publisher = choosePublisher();
-        // Any other replica may be ahead of a read and must then consult its history, which would slow a busy zone
-        // further; a gateway repeats a slow read in another zone instead.
-        reader = live.stream()
-                .filter(replica -> replica.accepted && replica.lagNanos < MAX_READER_LAG_NANOS)
-                .min(Comparator.comparing(replica -> replica != publisher))
-                .orElse(publisher);
+        chooseReaders(publisher);
         for (ReplicaPeer replica : replicas) {
             replica.neededNanos = replica == publisher ? nowNanos : replica.neededNanos;
             boolean publishes = replica == publisher
@@ -110,6 +106,20 @@ final class LedgerMonitor {
             }
         }
         return describeHealth();
+    }
+
+    /** Prefers the replicas that this relay feeds, because any other may be ahead of a read and must then consult its history. */
+    private void chooseReaders(@Nullable ReplicaPeer publisher) {
+        readers.clear();
+        live.stream()
+                .filter(replica -> replica.lagNanos < MAX_READER_LAG_NANOS
+                        && (replica.accepted || Objects.requireNonNull(replica.report).serving()))
+                .sorted(Comparator.comparing((ReplicaPeer replica) -> !replica.accepted).thenComparing(replica -> !isVoter(replica)))
+                .limit(BalanceVotes.MAX_READER_COUNT)
+                .forEach(readers::add);
+        if (readers.isEmpty() && publisher != null) {
+            readers.add(publisher);
+        }
     }
 
     /** Of the replicas that keep up, prefers this zone's, then one that already publishes, then one that it feeds. */

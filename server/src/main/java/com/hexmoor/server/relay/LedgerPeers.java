@@ -137,10 +137,16 @@ final class LedgerPeers {
         }
     }
 
-    @Nullable
-    ReplicaPeer findReader(int ledger) {
+    void requestInputChecksums(int ledger) {
         LedgerMonitor monitor = monitors.get(ledger);
-        return monitor == null ? null : monitor.getReader();
+        if (monitor != null) {
+            monitor.divergence.onChecksumRequest();
+        }
+    }
+
+    List<ReplicaPeer> findReaders(int ledger) {
+        LedgerMonitor monitor = monitors.get(ledger);
+        return monitor == null ? List.of() : monitor.getReaders();
     }
 
     /** Turning publishing on, also if it is on, makes the replica restart its publication. */

@@ -58,6 +58,9 @@ public final class FeedProtocol {
     /** Publication, from protocol version 3: a {@link HeapCredit}, after each report. */
     public static final int HEAP_CREDIT = 18;
 
+    /** How long one replica's answer to a read waits for that of a live but silent sibling. */
+    public static final long SECOND_ANSWER_TIMEOUT_NANOS = 500_000_000;
+
     private static final long IDLE_INTERVAL_NANOS = 200_000_000;
 
     private FeedProtocol() {}

@@ -3,9 +3,11 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.model.AccountOpening;
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.storage.AccountTable;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class ComparedAnswersTest {
     private static final String PROMISE = "a balance equals serial execution";
     private static final Request PAGE = new Request.ListAccounts(Request.LATEST, 0, 0, 100, "");
+    private static final Request BALANCE =
+            new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, Divergence.ACCOUNT)));
 
     private final DamageCluster cluster = new DamageCluster(Map.of());
     private final SimulatedMachine sibling = cluster.replicas.get(1);
@@ -53,12 +57,74 @@ class ComparedAnswersTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void divergedReplicaGivesNoWrongBalance() {
         alterOpening();
         var reply = (Reply.Balances) sendRequest(
                 new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, Divergence.ACCOUNT))));
         assertThat(reply.accounts().getFirst().balance()).as(PROMISE).isEqualTo(Divergence.OPENING_BALANCE);
+    }
+
+    @Test
+    void balancesThatNoThirdCopyDecidesAreRefused() {
+        openAccount();
+        alterAccountTable();
+        var replies = new ArrayList<Reply>();
+        cluster.started.workload.getAdmin().sendRequest(BALANCE, replies::add);
+        cluster.waitUntil("the read has ended", () -> !replies.isEmpty());
+        assertThat(replies).singleElement().isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void twoCorrectReplicasOutvoteABalanceThatArrivesFirst() {
+        startThirdReplica();
+        openAccount();
+        delayCorrectReplicas();
+        alterAccountTable();
+        requireCorrectBalance();
+    }
+
+    @Test
+    void pausedSiblingDoesNotFailABalance() {
+        openAccount();
+        sibling.pause();
+        requireCorrectBalance();
+    }
+
+    private void requireCorrectBalance() {
+        var reply = (Reply.Balances) sendRequest(BALANCE);
+        assertThat(reply.accounts().getFirst().balance()).as(PROMISE).isEqualTo(Divergence.OPENING_BALANCE);
+    }
+
+    private void startThirdReplica() {
+        cluster.replicas.getLast().start(NodeFactory::createNode);
+        cluster.runFor(5);
+    }
+
+    /** Delays every message of the replicas other than the first by 30 ms. */
+    private void delayCorrectReplicas() {
+        for (SimulatedMachine replica : cluster.replicas.subList(1, 3)) {
+            for (SimulatedMachine peer : cluster.context.findMachines(node -> node.ledgers().isEmpty())) {
+                cluster.context
+                        .getCluster()
+                        .getNetwork()
+                        .setRouteDelayNanos(replica.getConfig().index(), peer.getConfig().index(), 30 * SECOND / 1000);
+            }
+        }
+    }
+
+    private void openAccount() {
+        Workload workload = cluster.started.workload;
+        workload.submitOperations(
+                workload.getAdmin(), List.of(new AccountOpening("USD", Divergence.ACCOUNT, Divergence.OPENING_BALANCE, 0)));
+        cluster.started.requireFinished(SECOND);
+        cluster.runFor(1);
+    }
+
+    /** Moves an amount between two accounts of the first replica. Its history stays equal to the relays' input. */
+    private void alterAccountTable() {
+        AccountTable table = DivergedReplicaTest.getAccountTable(cluster.replicas.getFirst());
+        table.addToBalance(table.find(Divergence.ACCOUNT), 1);
+        table.addToBalance(table.find(AccountUniverse.FUNDED_ACCOUNTS.getFirst()), -1);
     }
 
     private void alterOpening() {
