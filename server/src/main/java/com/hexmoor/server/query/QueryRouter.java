@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * silence. A replica that is computing an answer says so, which keeps a long query from being run on every replica
  * at once.
  *
- * <p>Accounts and totals need two equal answers while the relays hear from another replica that may still give one. The
+ * <p>A query other than a search by time needs two agreeing answers while the relays hear from another replica that may still give one. The
  * wait for it ends if it is silent, as while it catches up, and after half of the remaining timeout.
  */
 final class QueryRouter {
@@ -48,11 +48,13 @@ final class QueryRouter {
         final ArrayDeque<NodeConfig> untriedNodes;
         final boolean hasAlternatives;
         final List<Link> pendingLinks = new ArrayList<>(1);
-        final AnswerComparison answers = new AnswerComparison();
+        final AnswerComparison answers;
+        long startNanos;
         long answerNanos;
         long hedgeNanos;
         long progressDelayNanos;
         long maxHedgeNanos;
+        boolean isRepeated;
         Reply.@Nullable Failure refusal;
 
         Call(int ledger, Query query, QueryCaller caller, Consumer<Reply> onReply, List<NodeConfig> nodes) {
@@ -62,10 +64,11 @@ final class QueryRouter {
             this.onReply = onReply;
             this.untriedNodes = new ArrayDeque<>(nodes);
             this.hasAlternatives = nodes.size() > 1;
+            this.answers = new AnswerComparison(ledger, query);
         }
 
         boolean isCompared() {
-            return hasAlternatives && (query instanceof Query.Accounts || query instanceof Query.Totals);
+            return hasAlternatives && !(query instanceof Query.PositionAt || query instanceof Query.LogPositionAt);
         }
     }
 
@@ -78,6 +81,9 @@ final class QueryRouter {
 
     /** By ledger, the node that answered last: it is responsive and holds the cached snapshot. */
     private final Int2IntHashMap preferredNodes = new Int2IntHashMap(-1);
+
+    /** By ledger, the last other node that answered, which is the second to ask. */
+    private final Int2IntHashMap previousNodes = new Int2IntHashMap(-1);
 
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final ByteWriter message = new ByteWriter();
@@ -111,7 +117,8 @@ final class QueryRouter {
     }
 
     private void startCall(Call call) {
-        long timeoutNanos = call.caller.deadlineNanos() - runtime.getNanoTime();
+        call.startNanos = runtime.getNanoTime();
+        long timeoutNanos = call.caller.deadlineNanos() - call.startNanos;
         call.progressDelayNanos = Math.clamp(timeoutNanos / 4, HEDGE_DELAY_NANOS, MAX_PROGRESS_DELAY_NANOS);
         calls.put(++lastRequestId, call);
         long requestId = lastRequestId;
@@ -131,8 +138,7 @@ final class QueryRouter {
             call.hedgeNanos = Math.min(call.maxHedgeNanos, runtime.getNanoTime() + HEDGE_DELAY_NANOS);
             return;
         }
-        boolean isPage = call.query instanceof Query.Statement || call.query instanceof Query.Accounts;
-        Reply reply = isPage ? Reply.Encoded.wrapUnlessFailure(in) : Reply.decode(in);
+        Reply reply = call.query instanceof Query.Accounts ? Reply.Encoded.wrapUnlessFailure(in) : Reply.decode(in);
         call.pendingLinks.remove(link);
         if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
             call.refusal = failure;
@@ -140,17 +146,37 @@ final class QueryRouter {
             return;
         }
         if (call.hasAlternatives
-                && runtime.getCluster().nodes().get(link.getPeer()).role() == Role.LEDGER) {
+                && runtime.getCluster().nodes().get(link.getPeer()).role() == Role.LEDGER
+                && preferredNodes.get(call.ledger) != link.getPeer()) {
+            previousNodes.put(call.ledger, preferredNodes.getOrDefault(call.ledger, link.getPeer()));
             preferredNodes.put(call.ledger, link.getPeer());
         }
-        if (call.isCompared() && !call.answers.addAnswer(reply)) {
-            call.answerNanos = runtime.getNanoTime();
-            if (!tryCompleteWithOnlyAnswer(requestId, call) && call.pendingLinks.isEmpty()) {
-                tryNextReplica(requestId, call);
-            }
+        Reply confirmed = call.isCompared() ? call.answers.addAnswer(reply) : reply;
+        if (confirmed != null) {
+            complete(requestId, call, confirmed);
+        } else {
+            onUnconfirmedAnswer(requestId, call);
+        }
+    }
+
+    private void onUnconfirmedAnswer(long requestId, Call call) {
+        Query laterQuery = call.isRepeated ? null : call.answers.findLaterQuery();
+        if (laterQuery != null) {
+            cancelCall(requestId, call);
+            var repeated = new Call(call.ledger, laterQuery, call.caller, call.onReply, rankReplicas(call.ledger));
+            repeated.isRepeated = true;
+            startCall(repeated);
             return;
         }
-        complete(requestId, call, reply);
+        call.answerNanos = runtime.getNanoTime();
+        // A replica that reports progress delays the next one at most until it has taken twice as long as this one.
+        if (hasUntriedLiveNode(call)) {
+            long delayNanos = Math.max(HEDGE_DELAY_NANOS, call.answerNanos - call.startNanos);
+            call.maxHedgeNanos = Math.min(call.maxHedgeNanos, call.answerNanos + delayNanos);
+        }
+        if (!tryCompleteWithOnlyAnswer(requestId, call) && call.pendingLinks.isEmpty()) {
+            tryNextReplica(requestId, call);
+        }
     }
 
     long doWork(long nowNanos) {
@@ -230,10 +256,14 @@ final class QueryRouter {
     }
 
     private void complete(long requestId, Call call, Reply reply) {
+        cancelCall(requestId, call);
+        call.onReply.accept(reply);
+    }
+
+    private void cancelCall(long requestId, Call call) {
         calls.remove(requestId);
         message.clear().writeByte(MessageType.QUERY).writeVarint(call.ledger).writeVarint(requestId);
         call.pendingLinks.forEach(link -> link.send(message));
-        call.onReply.accept(reply);
     }
 
     private List<Integer> getLiveNodes(int ledger) {
@@ -249,6 +279,7 @@ final class QueryRouter {
         return runtime.getCluster().findReplicas(ledger).stream()
                 .sorted(Comparator.comparing((NodeConfig node) -> !liveNodes.contains(node.index()))
                         .thenComparing(node -> node.index() != preferredNodes.get(ledger))
+                        .thenComparing(node -> node.index() != previousNodes.get(ledger))
                         .thenComparing(node -> node.role() == Role.STANDBY)
                         .thenComparingInt(node -> Math.floorMod(node.zone() - zone, ClusterConfig.ZONE_COUNT)))
                 .toList();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The gateway's side of queries. The caller authorizes each request, checks its ledger index, and resolves its position;
  * the position fields of the requests are not read. Each method calls onReply exactly once, possibly before it returns.
- * Statements and account pages come as {@link Reply.Encoded}, and {@link Reply.Records} without principal names.
+ * Account pages come as {@link Reply.Encoded}, and {@link Reply.Records} without principal names.
  * Limits outside the allowed range are clamped.
  */
 public final class QueryService {

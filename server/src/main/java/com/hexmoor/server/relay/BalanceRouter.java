@@ -3,12 +3,9 @@ package com.hexmoor.server.relay;
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.wire.LogCursor;
-import com.hexmoor.server.wire.ResultStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Routes balance reads to replicas. All items of a request get the relay's position at one

@@ -136,7 +136,8 @@ final class BalanceVotes {
         votes[index] = null;
         ResultStream results = gateways.findResults(vote.gateway);
         if (results != null) {
-            results.addBalance(vote.gatewayItemId, answer.position, answer.state, answer.balance, answer.overdraftLimit);
+            results.addBalance(
+                    vote.gatewayItemId, answer.position, answer.state, answer.balance, answer.overdraftLimit);
         }
     }
 

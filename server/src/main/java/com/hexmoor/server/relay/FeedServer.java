@@ -126,8 +126,7 @@ final class FeedServer {
                     peers.getOrCreateMonitor(ledger).onReport(replica, ReplicaReport.decode(body), window, nowNanos);
                 case FeedProtocol.HEAP_CREDIT -> replica.credit = HeapCredit.decode(body);
                 case FeedProtocol.SUBSCRIBE -> feeds.subscribe(replica, body.readVarint(), LogCursor.decode(body));
-                case FeedProtocol.REQUEST_INPUT_CHECKSUMS ->
-                    peers.requestInputChecksums(ledger);
+                case FeedProtocol.REQUEST_INPUT_CHECKSUMS -> peers.requestInputChecksums(ledger);
                 case FeedProtocol.UNSUBSCRIBE -> feeds.unsubscribe(replica);
                 case FeedProtocol.DETACH -> peers.detachReplica(replica);
                 default -> throw new IllegalStateException("unknown publication section kind=" + kind);

@@ -113,8 +113,10 @@ final class LedgerMonitor {
         readers.clear();
         live.stream()
                 .filter(replica -> replica.lagNanos < MAX_READER_LAG_NANOS
-                        && (replica.accepted || Objects.requireNonNull(replica.report).serving()))
-                .sorted(Comparator.comparing((ReplicaPeer replica) -> !replica.accepted).thenComparing(replica -> !isVoter(replica)))
+                        && (replica.accepted
+                                || Objects.requireNonNull(replica.report).serving()))
+                .sorted(Comparator.comparing((ReplicaPeer replica) -> !replica.accepted)
+                        .thenComparing(replica -> !isVoter(replica)))
                 .limit(BalanceVotes.MAX_READER_COUNT)
                 .forEach(readers::add);
         if (readers.isEmpty() && publisher != null) {
