@@ -25,6 +25,7 @@ import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ResultStream;
 import com.hexmoor.server.wire.SectionWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -69,9 +70,9 @@ class StalledLedgerTest {
         scheduler.runFor(20 * SECOND);
 
         // A request names its target's ledger and then its sender's.
-        requests.forEach(ByteReader::readVarint);
+        requests.forEach(request -> request.body.readVarint());
         Map<Boolean, Long> countsByIsSibling = requests.stream()
-                .collect(Collectors.partitioningBy(request -> request.readVarint() == USD, Collectors.counting()));
+                .collect(Collectors.partitioningBy(request -> request.body.readVarint() == USD, Collectors.counting()));
         assertThat(countsByIsSibling.get(false)).isBetween(1L, countsByIsSibling.getOrDefault(true, 0L) / 4);
         findReplicas(EUR).forEach(SimulatedMachine::resume);
         cluster.requireFinished(30 * SECOND);
@@ -95,24 +96,28 @@ class StalledLedgerTest {
                 .isTrue();
         assertThat(replies).hasOnlyElementsOfType(Reply.Balances.class);
         // The replicas answer every attempt that they kept, and gateways made one a second for each read.
-        assertThat(countBalances(publications)).isBetween(readCount, 2 * readCount);
+        assertThat(countAttempts(publications)).isBetween(readCount, 2 * readCount);
     }
 
-    private static int countBalances(List<ByteReader> publications) {
-        var counter = new ResultStream.Handler() {
-            int balanceCount;
-
-            @Override
-            public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
-                balanceCount += state == ResultStream.STATE_RETRY ? 0 : 1;
-            }
-        };
-        publications.forEach(message -> SectionWriter.decodeSections(message, (kind, _, body) -> {
-            if (kind == FeedProtocol.BALANCES) {
-                ResultStream.decode(body, counter);
-            }
-        }));
-        return counter.balanceCount;
+    /** Counts the answered attempts. A relay gives each one item id, and sends it to several replicas. */
+    private static int countAttempts(List<RecordedMessage> publications) {
+        var attempts = new HashSet<List<Long>>();
+        for (RecordedMessage message : publications) {
+            var collector = new ResultStream.Handler() {
+                @Override
+                public void onBalance(long itemId, long position, int state, long balance, long overdraftLimit) {
+                    if (state != ResultStream.STATE_RETRY) {
+                        attempts.add(List.of((long) message.nodeIndex, itemId));
+                    }
+                }
+            };
+            SectionWriter.decodeSections(message.body, (kind, _, body) -> {
+                if (kind == FeedProtocol.BALANCES) {
+                    ResultStream.decode(body, collector);
+                }
+            });
+        }
+        return attempts.size();
     }
 
     /** Leaves a transfer on all three ledgers waiting for EUR. */
@@ -139,23 +144,28 @@ class StalledLedgerTest {
     }
 
     /** Restarts the selected nodes, and returns the list that gets their later messages of type, after that byte. */
-    private List<ByteReader> recordMessages(Predicate<NodeConfig> isSelected, int type) {
-        var messages = new ArrayList<ByteReader>();
+    private List<RecordedMessage> recordMessages(Predicate<NodeConfig> isSelected, int type) {
+        var messages = new ArrayList<RecordedMessage>();
         for (SimulatedMachine machine : cluster.context.findMachines(isSelected)) {
             machine.crash();
-            machine.start(runtime -> new RecordingNode(NodeFactory.createNode(runtime), type, messages));
+            machine.start(runtime -> new RecordingNode(
+                    NodeFactory.createNode(runtime), runtime.getSelf().index(), type, messages));
         }
         scheduler.runFor(10 * SECOND);
         messages.clear();
         return messages;
     }
 
-    private record RecordingNode(Node node, int type, List<ByteReader> messages) implements Node {
+    private record RecordedMessage(int nodeIndex, ByteReader body) {}
+
+    private record RecordingNode(Node node, int nodeIndex, int type, List<RecordedMessage> messages) implements Node {
         @Override
         public void onMessage(Link link, ByteReader message) {
             if (message.getArray()[message.getOffset()] == type) {
-                messages.add(
-                        new ByteReader().wrap(message.getArray(), message.getOffset() + 1, message.getRemaining() - 1));
+                messages.add(new RecordedMessage(
+                        nodeIndex,
+                        new ByteReader()
+                                .wrap(message.getArray(), message.getOffset() + 1, message.getRemaining() - 1)));
             }
             node.onMessage(link, message);
         }
