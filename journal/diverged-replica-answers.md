@@ -41,6 +41,31 @@ These name an exact position, so all correct replicas send the same bytes. The g
 
 **Tests.** `KnownIssuesTest.divergedReplicaGivesNoWrongAnswer`; `ComparedAnswersTest`.
 
+## Balances
+
+**Fix.** The relay sends each read to up to three replicas, at its own position, and passes on the first value that two have sent (`BalanceVotes`). No message changes. Without a majority it refuses the
+read and sends its checksums of the input, so a replica with an altered record rebuilds at once and the repeated read succeeds.
+
+Comparing on the gateway was considered and not built: two zones' relays choose different positions and may ask the same replica. A refusal by a sibling does not count as its absence,
+because siblings refuse under load. The lone answer waits 500 ms, and the gateway's repetition in another zone usually ends the read sooner.
+
+**Cost.** Three replicas execute each read, and two of them may have to undo later operations from their history. A read has the latency of the second, which learns of an idle ledger's
+position only every 10 ms. A silent replica adds up to 550 ms while the third is down. A stalled account's reads wait on every replica: in
+`StalledLedgerTest.readsOfAStalledAccountDoNotAccumulateOnReplicas`, 300 reads gave 1,070 answers. That test counted answers as attempts, and now counts distinct attempts, with the same limits.
+
+**Tests.** In `ComparedAnswersTest`: `divergedReplicaGivesNoWrongBalance`, `twoCorrectReplicasOutvoteABalanceThatArrivesFirst` and `balancesThatNoThirdCopyDecidesAreRefused`.
+
+## Lookups, statements and log pages
+
+Equal bytes are the wrong test here. A statement reflects whatever its replica has decided, and pages end by cost or time.
+
+**Fix.** A longer page confirms a shorter one that is its prefix, and the client gets the shorter. A statement's cursor is checked too, because every replica continues from its balance. If one replica has not found an
+id or account and another has found it later, the gateway asks both again at that position.
+
+**Cost.** Each such query runs on two replicas, also when it reads the archive. The gateway decodes statements, which it used to forward as bytes.
+
+**Tests.** `ComparedAnswersTest.differentHistoriesAreRefused`; `AnswerComparisonTest`.
+
 ## What remains
 
 A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums and its total: an altered opening balance, a leg on another account, a wrong bound or a lost id.
@@ -49,6 +74,6 @@ More checksums would lower the probability. They cannot close the gap, because a
 Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica. A lone survivor finishes the sequenced transfers, because transfers that avoid its ledger can depend on those, and must keep committing.
 Take two runs in which only one replica is reachable: in one it is correct, and in the other it has diverged consistently. No other node holds the ledger's accounts, so none can tell
 the runs apart. The answer must be accepted in the first, so it is accepted in the second. Waiting for a second copy only while one is live would narrow the window without closing it,
-and would give every transfer the latency of the second zone. It was not built for outcomes, balance reads, lookups, statements or log pages.
+and would give every transfer the latency of the second zone. It is not built for outcomes.
 
-The expected failures are `ComparedAnswersTest.divergedReplicaGivesNoWrongBalance` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
+The expected failures are `ComparedAnswersTest.divergedReplicaGivesNoWrongOutcome` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
