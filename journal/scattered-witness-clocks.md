@@ -11,3 +11,18 @@
 **Cost.** None.
 
 **Test.** `SequencerClockTest.ignoresWitnessesThatAgreeWithNoSequencer`. `ignoresOneWrongSequencerThatTheWitnessesAgreeWith` is expected to fail.
+
+## Why it stays open
+
+No rule that sees only the nine clocks can pass that test and keep the promise for four wrong clocks. Let the groups A and B read a day apart:
+
+| Execution | A: two sequencers and two witnesses | B: one sequencer and four witnesses | Wrong clocks | Required time |
+|---|---|---|---|---|
+| 1 | Right | A day ahead | 5 | A's |
+| 2, a day later | A day behind | Right | 4 | B's |
+
+Nodes know the time only from these clocks, so both executions have the same readings and messages, and any rule gives both the same result. Following A answers wrongly in the second, and halting
+gives up availability in it, with fewer wrong clocks than in the first. The clocks' history does not help either: all nodes can start with these readings, on empty disks. More witnesses only move the limit,
+since the argument holds for any majority. A fix needs a time source that is trusted more than the machines' clocks.
+
+The test makes all six witnesses wrong, which mirrors two wrong sequencers alone: the case of `ignoresJumpOnAnyTwoSequencers` and of the [clock witnesses](clock-witnesses.md).

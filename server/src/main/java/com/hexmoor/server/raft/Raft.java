@@ -27,6 +27,9 @@ public final class Raft {
     /** Message types up to this one belong to the group. */
     public static final int LAST_MESSAGE_TYPE = 19;
 
+    /** The shortest forward jump of the monotonic clock that {@link #isTimeStale} always detects. */
+    public static final long MIN_CLOCK_JUMP_MILLIS = GroupClock.MIN_JUMP_MILLIS;
+
     /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
     @FunctionalInterface
     public interface StateMachine {

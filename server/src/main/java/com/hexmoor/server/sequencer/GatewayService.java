@@ -54,6 +54,7 @@ final class GatewayService {
     }
 
     private final Raft raft;
+    private final BatchClock clock;
     private final SequencerState committedState;
     private final ChunkCache chunkCache;
     private final RollbackCheck rollbackCheck;
@@ -65,10 +66,16 @@ final class GatewayService {
     private BitSet refusedLedgers = new BitSet();
     private boolean dropsRefusedLedgers;
 
-    GatewayService(Raft raft, SequencerState committedState, ChunkCache chunkCache, RollbackCheck rollbackCheck) {
+    GatewayService(
+            Raft raft,
+            BatchClock clock,
+            SequencerState committedState,
+            ChunkCache chunkCache,
+            RollbackCheck rollbackCheck) {
         this.rollbackCheck = rollbackCheck;
         this.chunkCache = chunkCache;
         this.raft = raft;
+        this.clock = clock;
         this.committedState = committedState;
     }
 
@@ -109,7 +116,9 @@ final class GatewayService {
             return;
         }
         if (type == GatewayProtocol.CHECK_TOKENS) {
-            answerTokenCheck(link, message.readLong(), message.readVarint());
+            long checkNanos = message.readLong();
+            clock.addSample(link, checkNanos);
+            answerTokenCheck(link, checkNanos, message.readVarint());
             return;
         }
         Gateway gateway = gateways.get(link);
@@ -117,11 +126,16 @@ final class GatewayService {
             return;
         }
         switch (type) {
-            case GatewayProtocol.APPEND_CHUNK -> onChunk(gateway, proposer, SubmittedChunk.decode(message));
+            case GatewayProtocol.APPEND_CHUNK -> {
+                SubmittedChunk submitted = SubmittedChunk.decode(message);
+                readSendTime(link, message);
+                onChunk(gateway, proposer, submitted);
+            }
             case GatewayProtocol.READ_INDEX ->
                 gateway.reads.add(new PendingRead(message.readVarint(), raft.requestRound()));
             case GatewayProtocol.COMMAND -> {
                 gateway.commands.add(new HeldCommand(message.readVarint(), AdminCommand.decode(message)));
+                readSendTime(link, message);
                 executeCommands(gateway, proposer);
             }
             default -> throw new MalformedDataException("unknown gateway message type=" + type);
@@ -130,6 +144,7 @@ final class GatewayService {
 
     void onClosed(Link link) {
         gateways.remove(link);
+        clock.onClosed(link);
     }
 
     /** Queues a committed placement for the session's gateway. */
@@ -171,6 +186,14 @@ final class GatewayService {
             } else {
                 gateway.reads.clear();
             }
+        }
+    }
+
+    private void readSendTime(Link link, ByteReader message) {
+        if (message.hasRemaining()) {
+            clock.addRequest(link, message.readLong());
+        } else {
+            clock.addUntimedRequest();
         }
     }
 

@@ -234,10 +234,12 @@ public final class SequencerClient {
             return deadlineNanos;
         }
         long sentSequenceNumber = chunks.getLastSentSequenceNumber();
+        // The send time must not precede the arrival of any operation, as nowNanos might.
+        long sendNanos = runtime.getNanoTime();
         if (admissionEpoch != 0) {
-            chunks.sendChunks(link, out);
+            chunks.sendChunks(link, out, sendNanos);
         }
-        commands.sendCommands(link);
+        commands.sendCommands(link, sendNanos);
         boolean hasSentChunk = chunks.getLastSentSequenceNumber() > sentSequenceNumber;
         return Math.min(deadlineNanos, reads.sendRequest(link, out, nowNanos, hasSentChunk));
     }
