@@ -131,6 +131,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [command-after-a-pause](command-after-a-pause.md) | A command after a pause appended chunks with a stale time |
 | [command-failures](command-failures.md) | Commands that failed wrongly, or hid a failure |
 | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Statements of the manual that contradicted each other |
+| [copy-confirmed-an-altered-segment](copy-confirmed-an-altered-segment.md) | A copy of a replica confirmed its altered segment in the archive |
 | [copy-of-a-diverged-replica](copy-of-a-diverged-replica.md) | Copies of a diverged replica outvoted the correct ones |
 | [corrected-leader-clock](corrected-leader-clock.md) | A leader with a corrected clock followed a follower's drift |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |

@@ -179,7 +179,10 @@ final class ReplicaHost {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
             confirmation.doWork(nowNanos, current.inputAudit);
-            current.hasUnconfirmedSnapshot = confirmation.hasUnconfirmedSnapshot();
+            if (current.hasUnconfirmedSnapshot != confirmation.isPending()) {
+                current.hasUnconfirmedSnapshot = confirmation.isPending();
+                current.maintenance.setHasVote(!confirmation.isPending());
+            }
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
             current.expediteSync(durabilityTarget.getPosition());
             long deadline = current.doWork(nowNanos, diskFull);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The uploader writes the file's hash and its own name to KEY.receipt. A second node whose file has that hash reads the
  * object back, and confirms the receipt. An existing object is replaced only by a file on whose hash two nodes agree, so
- * one diverged or damaged replica cannot destroy it.
+ * one diverged or damaged replica cannot destroy it. A node whose file may repeat a sibling's error has no vote: it
+ * uploads without its name, and confirms nothing.
  *
  * <p>Methods block, and throw {@link ArchiveException}.
  */
@@ -27,6 +28,9 @@ public final class ArchiveReceipts {
 
     /** A copy of a confirmed receipt. An uploader never writes it, so neither a late write nor a damaged read undoes it. */
     private static final String CONFIRMATION_SUFFIX = ".confirmation";
+
+    /** The uploader of a receipt whose hash counts as no vote. */
+    private static final String NO_VOTER = "";
 
     public enum State {
         /** No second node has confirmed an object yet. */
@@ -40,7 +44,11 @@ public final class ArchiveReceipts {
     /** Two CRCs with different polynomials, which run at memory speed. Replicas fail, but do not forge. */
     private record Hash(long size, long checksums) {}
 
-    private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {}
+    private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {
+        boolean hasVote() {
+            return !uploaderId.equals(NO_VOTER);
+        }
+    }
 
     private static final class Hasher implements Archive.PieceConsumer {
         private final CRC32C high = new CRC32C();
@@ -69,23 +77,24 @@ public final class ArchiveReceipts {
 
     /** Takes this node's next step for file, and returns whether it is {@link State#CONFIRMED}. */
     public boolean archive(String key, DiskFile file, boolean mayUpload) {
-        return advance(key, file, () -> mayUpload) == State.CONFIRMED;
+        return advance(key, file, true, () -> mayUpload) == State.CONFIRMED;
     }
 
     /**
      * Takes this node's next step for file.
      *
-     * @param prepareUpload is called if no node has uploaded an equal file, and returns whether this one should
+     * @param hasVote is false while file may derive from a sibling's state
+     * @param prepareUpload is called if no node with a vote has uploaded an equal file, and returns whether this one should
      */
-    public State advance(String key, DiskFile file, BooleanSupplier prepareUpload) {
+    public State advance(String key, DiskFile file, boolean hasVote, BooleanSupplier prepareUpload) {
         Receipt receipt = readReceipt(key);
         if (receipt != null && receipt.isConfirmed) {
             return receipt.hash.equals(hashFile(key, file)) ? State.CONFIRMED : State.CONFLICT;
         }
-        if (receipt != null && receipt.uploaderId.equals(nodeId)) {
+        if (receipt != null && (!hasVote || receipt.uploaderId.equals(nodeId))) {
             return State.PENDING;
         }
-        if (receipt != null && receipt.hash.equals(hashFile(key, file))) {
+        if (receipt != null && receipt.hasVote() && receipt.hash.equals(hashFile(key, file))) {
             if (restoreObject(key, file, receipt.hash)) {
                 writeReceipt(key, new Receipt(receipt.hash, receipt.uploaderId, true));
                 return State.CONFIRMED;
@@ -94,7 +103,7 @@ public final class ArchiveReceipts {
             archive.create(key, ArchiveContent.of(file));
             // An upload can take long enough for two other nodes to finish.
             if (Objects.equals(readReceipt(key), receipt)) {
-                writeReceipt(key, new Receipt(hashFile(key, file), nodeId, false));
+                writeReceipt(key, new Receipt(hashFile(key, file), hasVote ? nodeId : NO_VOTER, false));
             }
         }
         return State.PENDING;

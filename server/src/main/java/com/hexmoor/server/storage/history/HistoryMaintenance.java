@@ -94,6 +94,13 @@ public final class HistoryMaintenance {
         return Math.min(deadline, fetcher.doWork(nowNanos));
     }
 
+    /** Sets whether this replica's state is independent of its siblings', so that its segments count toward a receipt. */
+    public void setHasVote(boolean hasVote) {
+        if (archiveJobs != null) {
+            archiveJobs.segments.hasVote = hasVote;
+        }
+    }
+
     /** Adds the problems that do not keep the replica from serving. */
     public void addProblems(List<String> problems, long nowNanos) {
         Stream.of(history.tail.syncTimer.getProblem(nowNanos), copier == null ? null : copier.getProblem())

@@ -31,6 +31,9 @@ final class SegmentUploader {
     /** The segments that this replica has seen confirmed. It confirms them again alone, as its siblings may have deleted them. */
     private volatile long agreedCount;
 
+    /** See {@link HistoryMaintenance#setHasVote}. */
+    volatile boolean hasVote = true;
+
     /** When no segment waited, or the last one was confirmed. */
     private long lastProgressNanos;
 
@@ -169,7 +172,7 @@ final class SegmentUploader {
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {
         return store.readSegment(number, segment -> {
             DiskFile file = segment.shared().file;
-            ArchiveReceipts.State state = context.receipts.advance(getKey(number), file, () -> {
+            ArchiveReceipts.State state = context.receipts.advance(getKey(number), file, hasVote, () -> {
                 if (mayUpload) {
                     segment.verifyBlocks();
                     context.uploadMarks(number);

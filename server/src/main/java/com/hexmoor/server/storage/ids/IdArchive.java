@@ -74,7 +74,8 @@ final class IdArchive {
                     if (!name.isPartition()) {
                         return verifyObject(name, file);
                     }
-                    ArchiveReceipts.State state = receipts.advance(getKey(name), file.handle, () -> {
+                    // The key has the content's hash, so a wrong file displaces no other, and every replica may vote.
+                    ArchiveReceipts.State state = receipts.advance(getKey(name), file.handle, true, () -> {
                         if (mayUpload) {
                             checkFile(name, file);
                         }

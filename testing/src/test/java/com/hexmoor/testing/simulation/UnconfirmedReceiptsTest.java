@@ -1,0 +1,76 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.server.storage.CommonCheckpoints;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One USD replica stores an altered record, and a sibling fetches it before either has sealed its segment. */
+class UnconfirmedReceiptsTest {
+    private final DamageCluster cluster = new DamageCluster(Map.of(
+            "archive_url", "file:/archive",
+            "archive_interval_millis", "1000",
+            "common_checkpoint_positions", "64"));
+    private final SimulatedMachine correct = cluster.replicas.get(1);
+
+    /** The replica with the lower index uploads first. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "2, 0"})
+    void copyAndItsSourceConfirmNoAlteredSegment(int sourceIndex, int copyIndex) {
+        SimulatedMachine source = cluster.replicas.get(sourceIndex);
+        SimulatedMachine copy = cluster.replicas.get(copyIndex);
+        long alteredPosition = spreadAlteredRecord(source, copy);
+        cluster.commitTransfers("USD", 500);
+        cluster.runFor(70);
+        for (SimulatedMachine machine : List.of(source, copy)) {
+            assertThat(getArchivedPosition(machine)).isLessThan(alteredPosition);
+            assertThat(machine.getStatus().warnings()).anyMatch(warning -> warning.contains("the archive lags"));
+        }
+
+        // An operator ends the tie.
+        correct.start(NodeFactory::createNode);
+        cluster.waitUntilReady(correct);
+        List.of(source, copy).forEach(cluster::restartWithEmptyDisk);
+        cluster.runFor(60);
+        assertThat(cluster.replicas).allMatch(machine -> getArchivedPosition(machine) > alteredPosition);
+        cluster.auditCluster();
+    }
+
+    @Test
+    void copyAndItsSourceConfirmNoCommonCheckpoint() {
+        long alteredPosition = spreadAlteredRecord(cluster.replicas.getFirst(), cluster.replicas.getLast());
+        cluster.commitTransfers("USD", 500);
+        var checkpoints = new CommonCheckpoints(cluster.context.getCluster().getArchive(), "USD");
+        assertThat(checkpoints.findAtOrBefore(Long.MAX_VALUE)).isLessThan(alteredPosition);
+    }
+
+    /** Returns the position of the record. The third replica and the relays' checksums are unavailable afterwards. */
+    private long spreadAlteredRecord(SimulatedMachine source, SimulatedMachine copy) {
+        cluster.runFor(5);
+        copy.crash();
+        new Divergence(cluster.context, source).alterOpening(cluster.started.workload, 0);
+        cluster.runFor(1);
+        long alteredPosition = source.getStatus().position();
+        cluster.commitTransfers("EUR", 2000);
+        correct.crash();
+        cluster.context.findMachines(node -> node.role() == Role.RELAY).forEach(cluster::restartWithEmptyDisk);
+        copy.start(NodeFactory::createNode);
+        cluster.waitUntilReady(copy);
+        cluster.runFor(1);
+        AccountTable table = DivergedReplicaTest.getAccountTable(copy);
+        assertThat(table.getBalance(table.find(Divergence.ACCOUNT))).isNotEqualTo(Divergence.OPENING_BALANCE);
+        return alteredPosition;
+    }
+
+    private static long getArchivedPosition(SimulatedMachine machine) {
+        return (long) machine.getRunningProcess().sumMetric("hexmoor_replica_archived_position");
+    }
+}
