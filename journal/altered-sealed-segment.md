@@ -5,4 +5,4 @@
 **Symptom.** The replica gave wrong lookups and statements through repeated scrubs. With an archive, `status` blamed the archive and `verify` passed.
 Without one, replacing the other two disks spread the segment to every replica in one of two runs, and an exact retry got `id_conflict`.
 
-**State.** Open. No fix has been tried, and it has no test yet. It takes a defect or an edit that recomputes the checksums.
+**State.** Open. `AlteredSegmentTest.scrubRepairsAnAlteredSegment` is the expected failure. It takes a defect or an edit that recomputes the checksums.

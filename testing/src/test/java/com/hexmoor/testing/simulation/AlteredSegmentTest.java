@@ -1,0 +1,92 @@
+package com.hexmoor.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Bytes;
+import com.hexmoor.protocol.model.LogEntry;
+import com.hexmoor.protocol.model.Transfer;
+import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.ChecksummedBlock;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A transfer's reference in the first sealed segment of one USD replica is altered, and its block gets a valid checksum. */
+class AlteredSegmentTest {
+    private static final String PROMISE = "the correct record replaces the altered one";
+    private static final String FILE_NAME = "0000000000000000.segment";
+    private static final String REFERENCE = "invoice 4711";
+    private static final Transfer TRANSFER = Transfer.of(
+                    TransferId.of(9_000_001),
+                    "USD",
+                    AccountUniverse.FUNDED_ACCOUNTS.getFirst(),
+                    AccountUniverse.FUNDED_ACCOUNTS.getLast(),
+                    1)
+            .withReference(REFERENCE);
+    private static final Map<String, String> SCRUB_SETTINGS = Map.of("history_scrub_pause_millis", "10000");
+
+    @Test
+    void unalteredSegmentGivesTheCorrectRecord() {
+        DamageCluster cluster = startCluster(0, SCRUB_SETTINGS);
+        cluster.runFor(30);
+        assertThat(cluster.replicas)
+                .allMatch(machine ->
+                        cluster.findEvents(machine, "segment_repaired").isEmpty());
+        requireCorrectRecord(cluster, cluster.replicas.getFirst());
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void scrubRepairsAnAlteredSegment() {
+        DamageCluster cluster = startCluster(0, SCRUB_SETTINGS);
+        SimulatedMachine altered = cluster.replicas.getFirst();
+        cluster.restartMachine(altered, AlteredSegmentTest::alterSegment);
+        cluster.runFor(30);
+        requireCorrectRecord(cluster, altered);
+    }
+
+    private static DamageCluster startCluster(int standbyNodeCount, Map<String, String> settings) {
+        var cluster = new DamageCluster(standbyNodeCount, settings);
+        cluster.started.workload.submitOperations(cluster.started.workload.getAdmin(), List.of(TRANSFER));
+        cluster.commitTransfers("USD", 2000);
+        cluster.commitTransfers("EUR", 2000);
+        return cluster;
+    }
+
+    /** Stops the siblings of machine, so that it answers. */
+    private static void requireCorrectRecord(DamageCluster cluster, SimulatedMachine machine) {
+        cluster.replicas.stream()
+                .filter(sibling -> !sibling.equals(machine) && sibling.isActive())
+                .forEach(SimulatedMachine::crash);
+        List<LogEntry> log = new FinalAudit(cluster.context, cluster.started.workload.getAdmin()).readLog();
+        assertThat(log.stream().map(LogEntry::operation).anyMatch(TRANSFER::equals))
+                .as(PROMISE)
+                .isTrue();
+    }
+
+    private static void alterSegment(SimulatedDisk disk) {
+        String path = findSegmentPath(disk);
+        byte[] bytes = disk.readFile(path);
+        int alteredOffset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(REFERENCE);
+        bytes[alteredOffset] ^= 2;
+        var output = new ByteWriter();
+        while (output.getLength() < bytes.length) {
+            int offset = ChecksummedBlock.begin(output);
+            output.writeBytes(bytes, offset + ChecksummedBlock.HEADER_BYTES, Bytes.getInt(bytes, offset));
+            ChecksummedBlock.seal(output, offset, offset);
+        }
+        disk.replaceFile(path, output.toByteArray());
+    }
+
+    private static String findSegmentPath(SimulatedDisk disk) {
+        return disk.listPaths().stream()
+                .filter(path -> path.contains("ledgers/USD/") && path.endsWith(FILE_NAME))
+                .findFirst()
+                .orElseThrow();
+    }
+}
