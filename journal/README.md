@@ -254,6 +254,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [sequencer-memory-limits](sequencer-memory-limits.md) | Three structures of the sequencers had no effective limit |
 | [shared-id-filter](shared-id-filter.md) | One principal's random ids made another's checks cold (partly open) |
 | [short-lingering-close](short-lingering-close.md) | The lingering close ended before a slow client had its response |
+| [short-log-export](short-log-export.md) | `log export` could end early with exit code 0 |
 | [simulated-membership-turn](simulated-membership-turn.md) | The simulator never released held messages |
 | [skewed-accounts-at-restart](skewed-accounts-at-restart.md) | Skewed account numbers exhausted the heap at each restart |
 | [slow-leader-detection](slow-leader-detection.md) | Noise could hide a moderately slow leader |

@@ -8,7 +8,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
-| `LogCommand.copyEntries` | An empty page before `--to`, if a server can return one, would end the export with exit code 0. |
 
 ## Possible crash or hang
 

@@ -32,6 +32,8 @@ public final class LogCommand {
         @Option(names = "--follow", description = "Keep printing new operations, also across outages.")
         boolean isFollowing;
 
+        private long exportedCount;
+
         Export() {
             super(BULK_TIMEOUT_MILLIS);
         }
@@ -61,6 +63,11 @@ public final class LogCommand {
                     copyEntries(log, out);
                 }
             }
+            long nextPosition = Math.max(1, firstPosition) + exportedCount;
+            if (nextPosition <= lastPosition) {
+                throw new IllegalStateException("the published order ends before position " + nextPosition
+                        + ", although the cluster had committed through position " + lastPosition);
+            }
         }
 
         private long resolveLastPosition(HexmoorClient client) {
@@ -81,6 +88,7 @@ public final class LogCommand {
                 while (log.readNext()) {
                     out.writeLogEntry(log.createEntry());
                     out.writeNewline();
+                    exportedCount++;
                     // A follower that never finds the end of the log must still emit whole lines promptly.
                     if (isFollowing) {
                         out.flush();

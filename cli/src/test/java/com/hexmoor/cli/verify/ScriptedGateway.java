@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** An in-memory gateway with one ledger, USD, whose replies a test supplies. */
-final class ScriptedGateway implements GatewayTransport {
+public final class ScriptedGateway implements GatewayTransport {
     private final EventExecutor executor = new DefaultEventExecutor();
     private final Function<Request, Reply> answerRequest;
 
@@ -27,7 +27,7 @@ final class ScriptedGateway implements GatewayTransport {
         this.answerRequest = answerRequest;
     }
 
-    static HexmoorClient connectClient(Function<Request, Reply> answerRequest) {
+    public static HexmoorClient connectClient(Function<Request, Reply> answerRequest) {
         ScriptedGateway gateway = new ScriptedGateway(answerRequest);
         return HexmoorClient.connect(
                         gateway, gateway.executor, "token", ClientOptions.DEFAULTS.withRetryRefusals(false))
