@@ -153,6 +153,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [failed-directory-fsync](failed-directory-fsync.md) | A failed fsync of a directory had the wrong exit code |
 | [failed-read-as-missing-segment](failed-read-as-missing-segment.md) | A peer's failed read counted as a missing segment |
 | [failed-reads-and-stats](failed-reads-and-stats.md) | A failed read stopped the node, and a failed stat meant "absent" |
+| [failed-snapshot-link](failed-snapshot-link.md) | A failed hard link stopped a snapshot's source |
 | [fatal-error-with-blocked-output](fatal-error-with-blocked-output.md) | Blocked output kept a failed node running |
 | [file-of-another-kind](file-of-another-kind.md) | A file with the content of another kind stopped the node |
 | [files-of-another-ledger](files-of-another-ledger.md) | A replica accepted another ledger's files |

@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class SnapshotSegment {
             if (!isVersionChosen) {
                 try (DiskFile current = openCurrentVersion.get()) {
                     // If the file has been deleted meanwhile, the archive has its final version.
-                    linkName = SegmentFooter.read(current, name).isDecided() ? null : directory.createLink(name);
+                    linkName = SegmentFooter.read(current, name).isDecided() ? null : createLink();
                 }
                 isVersionChosen = true;
             }
@@ -43,6 +44,15 @@ final class SnapshotSegment {
             return linked.file;
         } catch (CancellationException closed) {
             throw new CorruptDataException("a snapshot cannot read file=" + name + ": " + closed.getMessage());
+        }
+    }
+
+    /** A failed link has changed no data, so it ends only the snapshot. */
+    private @Nullable String createLink() {
+        try {
+            return directory.createLink(name);
+        } catch (UncheckedIOException failure) {
+            throw new CorruptDataException("a snapshot cannot link file=" + name + ": " + failure.getMessage());
         }
     }
 

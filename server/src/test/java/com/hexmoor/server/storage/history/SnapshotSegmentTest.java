@@ -1,8 +1,10 @@
 package com.hexmoor.server.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.Outcome;
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.simulation.ComponentHarness;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SnapshotFile;
@@ -56,6 +58,20 @@ class SnapshotSegmentTest {
         harness.restartAfterCrash();
         new History(harness.getRuntime(), DIRECTORY, 0).close();
         assertThat(harness.getDisk().list(DIRECTORY)).noneMatch(name -> name.endsWith(".link"));
+    }
+
+    @Test
+    void failedLinkEndsOnlyItsSnapshot() {
+        // The first link's name is taken.
+        harness.getDisk().open(DIRECTORY + "/0.link").close();
+        List<SnapshotFile> files = history.openSnapshotFiles();
+
+        assertThatThrownBy(() -> readSegments(files))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("0.link");
+
+        files.forEach(opened -> opened.file().close());
+        assertThat(readSegments(history.openSnapshotFiles())).hasSizeGreaterThan(100);
     }
 
     private void runHistory(long decidedPosition) {
