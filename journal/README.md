@@ -237,6 +237,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-copies-damage](restore-copies-damage.md) | `restore` copied damaged objects |
 | [restore-ends-early-without-consent](restore-ends-early-without-consent.md) | `restore` ended at an earlier position without consent |
 | [restore-of-a-misplaced-object](restore-of-a-misplaced-object.md) | `restore` executed another ledger's segment |
+| [restore-source-in-a-new-store](restore-source-in-a-new-store.md) | A restored cluster forgot its old archive in a new store |
 | [restore-to-small-heaps](restore-to-small-heaps.md) | `restore` accepted heaps that were too small |
 | [restored-cluster-without-backup](restored-cluster-without-backup.md) | A restored cluster had no backup |
 | [retry-at-the-start-of-an-outage](retry-at-the-start-of-an-outage.md) | One old retry at the start of an archive outage stalled its account |

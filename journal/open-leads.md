@@ -30,7 +30,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `AddressBook.reloadIfChanged` | An unreadable `cluster.toml` may stay ignored after `chmod`. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |
 | `AccountOpener.recordFailure` | After a conflict and then an outage, the error names only the conflict. |
-| `status` | Seen once: it reports problems between zones when a rolling restart first sets `archive_url`. Seen twice: a restored cluster that moved to an empty store still warns about its old archive. |
 
 ## Not tried on real processes
 

@@ -20,6 +20,7 @@ import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.CommonCheckpoints;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
+import com.hexmoor.server.storage.archive.RestoreSource;
 import com.hexmoor.server.storage.archive.RestoredArchive;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.history.HistoryRecord;
@@ -200,6 +201,35 @@ class RestoredBackupTest {
             old.runFor(1);
             assertThat(oldArchive.readAll(key)).isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newStoreKeepsTheStateOfTheRestoresCopy(boolean isCopied) {
+        SimulationContext restored = restoreCluster();
+        SimulatedArchive previousStore = restored.getCluster().getArchive();
+        if (isCopied) {
+            Objects.requireNonNull(RestoreSource.read(previousStore)).completeCopy(previousStore);
+        }
+        startWithoutOldArchive(restored);
+        oldArchive.setFailureProbability(0);
+        SimulatedArchive newStore = new SimulatedArchive(restored.getScheduler().getRandom());
+        restored.getCluster().addStore("file:/new", newStore);
+
+        for (SimulatedMachine machine : restored.getCluster().getMachines()) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", "file:/new"));
+            machine.crash();
+            machine.start(NodeFactory::createNode);
+            restored.getScheduler().runFor(5 * SECOND);
+        }
+        restored.getScheduler().runFor(20 * SECOND);
+
+        assertThat(restored.getCluster().getMachines().stream()
+                        .flatMap(machine -> machine.getStatus().warnings().stream())
+                        .filter(warning -> warning.contains("old archive")))
+                .hasSize(isCopied ? 0 : 1)
+                .allMatch(warning -> warning.contains("file:/old"));
+        assertThat(RestoreSource.read(newStore)).isEqualTo(RestoreSource.read(previousStore));
     }
 
     @Test

@@ -25,6 +25,7 @@ final class PreviousStoreCopier {
     private final ArchivedIdFiles idFiles;
     private final BackgroundQueue queue;
     private final String url;
+    private final boolean isRestored;
     private final List<PreviousStore> previousStores = new ArrayList<>();
 
     // Only the queue uses these. A failed attempt keeps them, so that the next does not read the whole store again.
@@ -39,6 +40,7 @@ final class PreviousStoreCopier {
         this.idFiles = idFiles;
         this.queue = queue;
         url = context.runtime.getCluster().settings().getString("archive_url", "");
+        isRestored = context.runtime.getCluster().settings().getLong("restored_position", 0) > 0;
         ArchiveUrlRecord stored = ArchiveUrlRecord.readFile(context.runtime.getDisk(), context.ledger);
         if (stored != null) {
             previousStores.addAll(stored.previousStores());
@@ -164,9 +166,17 @@ final class PreviousStoreCopier {
                     .filter(key ->
                             source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
                     .forEach(damagedKeys::add);
+            copyRestoreSource(source, target);
             return true;
         });
         return damagedKeys;
+    }
+
+    /** Only that record tells whether a restored cluster still needs its old archive, and where that is. */
+    private void copyRestoreSource(Archive source, Archive target) {
+        if (isRestored) {
+            RestoreSource.repair(target, RestoreSource.read(source));
+        }
     }
 
     private boolean lacksIdFile(Archive target, List<String> rootNames) {
