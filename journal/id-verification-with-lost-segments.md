@@ -14,3 +14,9 @@ passes if it has the same entry count and all its differing entries refer to los
 A segment that is present but damaged still stops the verification until its object is recovered or removed.
 
 **Tests.** In `IdVerificationTest`, `verificationEndsAlthoughArchivedSegmentsAreLost`, `verificationEndsWithEverySecondSegmentLost` and `verificationSkipsNoRecordOfAnUnavailableArchive`.
+
+## Why it stays open
+
+The misplaced page is the expected failure `Version2IdsTest.foreignPageThatDiffersOnlyInALostRecordMakesNoRepeatFresh`. A replica cannot detect it: the page has no file id, its entry count and positions are right,
+and the only other copy of its keys was in the lost records. The same files result from a ledger that really had the foreign ids. Distrusting every miss in such a run would refuse all fresh ids within its intervals for good.
+A comparison with the siblings' runs could detect it, but needs a new message and runs that each replica cuts differently; it was not tried.

@@ -10,6 +10,7 @@ import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import com.hexmoor.server.storage.history.HistoryUnavailableException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     Checkpoint confirmed = new Checkpoint(null, 0, Set.of());
     long localHistoryPosition;
     boolean areRecordsAvailable = true;
+    /** The position of a record that the archive has lost, or 0. */
+    long lostPosition;
+
     int recordOutcome = Outcome.COMMITTED;
     long recordReadCount;
 
@@ -223,6 +227,11 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
                 IdKey key = readKey(position);
                 return hasher.hashLongs(key.space(), key.high(), key.low());
             }
+
+            @Override
+            public long findLostRangeEnd(long position) {
+                return position == lostPosition ? position : 0;
+            }
         };
     }
 
@@ -230,11 +239,22 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
     public void scan(long maxPosition, BackgroundQueue queue, Consumer<Matcher> task, Runnable onDone) {
         // A request to an archive that does not answer blocks.
         if (areRecordsAvailable || maxPosition == 0) {
-            queue.execute(() -> task.accept(getMatcher()), onDone);
+            queue.execute(
+                    () -> {
+                        try {
+                            task.accept(getMatcher());
+                        } catch (HistoryUnavailableException lostRecord) {
+                            // Like a history, this ends the task and reports its completion.
+                        }
+                    },
+                    onDone);
         }
     }
 
     private IdKey readKey(long position) {
+        if (position == lostPosition) {
+            throw new HistoryUnavailableException("the record at position=" + position + " is lost");
+        }
         recordReadCount++;
         return log.get((int) position - 1);
     }

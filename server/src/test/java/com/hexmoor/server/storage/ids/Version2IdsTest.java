@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.storage.SipHash;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +153,17 @@ class Version2IdsTest {
 
         fixture.submit(keys.getLast());
         assertThatThrownBy(fixture::awaitChecks).hasStackTraceContaining("other ids than the history");
+    }
+
+    @Test
+    void lostRecordMakesNoRepeatFresh() {
+        checkLostRecord(false);
+    }
+
+    @Test
+    @ExpectedFailure("the lookup of the lost record's id")
+    void foreignPageThatDiffersOnlyInALostRecordMakesNoRepeatFresh() {
+        checkLostRecord(true);
     }
 
     @Test
@@ -343,6 +356,33 @@ class Version2IdsTest {
     private static void encodeVersion2Layout(IdLayout layout, ByteWriter out) {
         out.writeVarint(layout.entryCount).writeVarint(layout.firstPosition).writeVarint(layout.lastPosition);
         out.writeBoolean(false).writeVarint(layout.pageCount);
+    }
+
+    /** The lookup may wait or detect the damage, but must not prove the id absent. */
+    private void checkLostRecord(boolean hasForeignPage) {
+        List<IdKey> keys = createRandomKeys(2000);
+        IdIndexFixture fixture = openVersion2Index(keys.reversed(), List.of());
+        IdIndexFixture other = openVersion2Index((hasForeignPage ? replaceLastKey(keys) : keys).reversed(), List.of());
+        String path = fixture.listFiles(".run").getFirst();
+        fixture.harness.restartAfterCrash();
+        fixture.harness.getDisk().replaceFile(path, other.harness.getDisk().readFile(path));
+        fixture.localHistoryPosition = keys.size();
+        fixture.lostPosition = 1;
+        fixture.openIndex(fixture.confirmed);
+
+        List<Long> results = new ArrayList<>();
+        Throwable failure = catchThrowable(() -> {
+            fixture.harness.runFor(130 * Scheduler.SECOND);
+            assertThat(fixture.index.isVerifying()).isFalse();
+            fixture.index.lookUp(keys.getLast(), () -> false, results::add);
+            fixture.harness.runFor(10 * Scheduler.SECOND);
+        });
+
+        assertThat(results).as("the lookup of the lost record's id").doesNotContain(IdIndex.NOT_FOUND);
+        if (failure != null) {
+            assertThat(hasForeignPage).as("%s", failure).isTrue();
+            assertThat(failure).hasStackTraceContaining(CorruptDataException.class.getName());
+        }
     }
 
     /** Overwrites a run of 100 ids, which is one page, with a run of otherIdCount other ids. */
