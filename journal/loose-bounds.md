@@ -16,9 +16,18 @@ its amount in constant time. The relay's rescan is unchanged: the replica publis
 **Tests.** `DependencyGraphTest.waitingDebitsDoNotLowerTheBoundBelowTheOverdraftLimit` and `boundsSettleACreditWhileHalfOfTheRangeIsUndecided`. Both failed
 before the fix.
 
+## Amounts that sum to 2^63 or more
+
+Bounds are kept modulo 2^64, so two waiting credits of 2^62 made them useless, and a funded debit waited. We first thought that a fix needed wider differences in queues, chains and
+checkpoints, because at an upper bound of 2^63-1 a stored difference of 1 may stand for 1 - 2^64. It does not. A rescan now clamps its bounds (`ClampedBounds`), and drops them only if a
+stored difference makes the interval span the wrap-around. That takes a committed amount that this replica's bounds could not have passed, so another node already knows more outcomes.
+The running bounds are also valid up to a width of 2^64, and probes use the rescan's lower bound. No format changed.
+
+`WideBoundsTest.fundedDebitPassesCreditsWhoseSumOverflows` failed before. `randomExtremeAmountsGetTheirSerialOutcomes` compares 1,000 random queues with serial execution.
+
 ## Why it stays open
 
-Three kinds of check still wait. Each has a test that is expected to fail.
+Two kinds of check still wait. Each has a test that is expected to fail.
 
 **The outcome depends on the lost ledger** (`KnownIssuesTest.dependentTransferCommitsWhileAnotherLedgerIsLost`). No fix is possible. An FX transfer credits an empty USD
 account with 5, and a later one debits 5. Take two runs that differ only in the EUR payer's balance, which no running node knows. Serial execution commits the debit in one and
@@ -29,7 +38,3 @@ another zone may have acknowledged the commit. Only another copy of EUR helps, w
 solve subset sum. Let transfers that wait for the lost ledger credit an empty account A with a1 to an. One more transfer takes B's whole balance on the condition that A has
 exactly s. A last debit of B then passes under every outcome exactly if no subset of a1 to an sums to s. Any client can create this with thousands of 64-bit amounts, so the
 promise cannot be kept in general. Enumerating the outcomes of a few waiting transfers would pass the test and fail with a few dozen, so we did not build it.
-
-**The undecided amounts on one account sum to 2^63 or more** (`WideBoundsTest.fundedDebitPassesCreditsWhoseSumOverflows`). Bounds, and the committed amounts between two
-entries, are kept modulo 2^64. Saturating the upper bound is unsafe, by reasoning: at that bound a stored difference of 1 may stand for 1 - 2^64, and an overdraft
-could commit. A fix needs wider differences in queues, chains and checkpoints. It is possible, and was not tried.

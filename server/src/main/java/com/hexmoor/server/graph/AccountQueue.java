@@ -94,9 +94,17 @@ public final class AccountQueue extends Bounds {
         return tracker != null && tracker.updateCount > 0;
     }
 
-    /** Returns by how much a rescan would raise the lower bound at the tail. It may be outdated, so it settles no check. */
-    public long estimateLowerBoundGain() {
-        return tracker == null || !tracker.hasCursor() ? 0 : tracker.lowerBoundGain;
+    /** Like {@link #evaluate(long, long, int)}, with the lower bound that a rescan would find. That may be outdated, so it settles no check. */
+    public long estimateRead(long minimum, long maximum, int code) {
+        if (tracker == null
+                || !tracker.hasCursor()
+                || !tracker.hasLowerBoundGain
+                || hasUndecidedUpdate()
+                || pool.exactOnly) {
+            return evaluate(minimum, maximum, code);
+        }
+        return LegRead.evaluate(
+                getLow() + tracker.lowerBoundGain, isInterval() ? getHigh() : Long.MAX_VALUE, minimum, maximum, code);
     }
 
     /** Evaluates a check as of the end of the queue. */

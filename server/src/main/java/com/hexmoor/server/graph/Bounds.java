@@ -4,12 +4,12 @@ package com.hexmoor.server.graph;
  * The lowest and highest balance that a set of undecided amounts allows.
  *
  * <p>Both are kept modulo 2^64. The true balance always fits in 64 bits, so the pair is a true interval whenever it
- * is narrower than 2^63 and does not span the wrap-around; otherwise it says nothing.
+ * is narrower than 2^64 and does not span the wrap-around; otherwise it says nothing.
  */
 public class Bounds {
     static final long WIDTH_UNIT = 1L << 40;
 
-    private static final long MAX_WIDTH = Long.divideUnsigned(1L << 63, WIDTH_UNIT);
+    private static final long MAX_WIDTH = 1L << (Long.SIZE - Long.numberOfTrailingZeros(WIDTH_UNIT));
 
     private long low;
     private long high;
@@ -41,16 +41,6 @@ public class Bounds {
         width += getWidth(amount);
     }
 
-    /**
-     * Adds an undecided amount that commits only if the balance before it is at least minimum, so that a debit lowers the bound
-     * to no less than their sum. {@link #decide} cannot undo this.
-     */
-    void addConditional(long amount, long minimum) {
-        long shortfall = amount < 0 && isInterval() && low < minimum && minimum <= high ? minimum - low : 0;
-        addUndecided(amount);
-        low += shortfall == 0 ? 0 : Math.min(shortfall, -amount);
-    }
-
     /** Adds count undecided amounts of width 1, whose negative and positive ones have these sums. */
     void addSums(long negativeSum, long positiveSum, int count) {
         low += negativeSum;
@@ -78,12 +68,15 @@ public class Bounds {
         return low - floor < (double) high - low;
     }
 
-    /** Returns by how much the lower bound exceeds that of other, which has the same undecided amounts. */
-    long subtractLowerBounds(Bounds other) {
-        return isInterval() && other.isInterval() ? low - other.low : 0;
+    long getLow() {
+        return low;
     }
 
-    private boolean isInterval() {
+    long getHigh() {
+        return high;
+    }
+
+    boolean isInterval() {
         return width < MAX_WIDTH && low <= high;
     }
 

@@ -60,7 +60,7 @@ public final class DependencyGraph {
     private final DecisionTable decisions = new DecisionTable();
     final OperationLog log = decisions.log;
 
-    private final Bounds rescanBounds = new Bounds();
+    private final ClampedBounds rescanBounds = new ClampedBounds();
     private final List<LegObservation> legObservations = new ArrayList<>();
 
     /** The decisions whose known outcomes wait, within one drain, for their checks to settle. */

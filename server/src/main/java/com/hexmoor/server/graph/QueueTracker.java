@@ -28,8 +28,10 @@ final class QueueTracker {
 
     /** The number of consecutive rescans that found the cursor where it was. */
     int stalledRescanCount;
-    /** By how much the last rescan's lower bound at the tail exceeded the queue's. */
+    /** By how much the last rescan's lower bound at the tail exceeded the queue's, modulo 2^64. */
     long lowerBoundGain;
+
+    boolean hasLowerBoundGain;
 
     // The published chain: the entries before firstUnpublished, which may be the sentinel.
     boolean chained;
@@ -117,12 +119,12 @@ final class QueueTracker {
      * If the cursor has not moved since the last call and visitsEntries is set, settles what the bounds allow behind it.
      * Returns the number of entries visited.
      */
-    int rescan(Bounds bounds, DependencyGraph graph, boolean visitsEntries) {
+    int rescan(ClampedBounds bounds, DependencyGraph graph, boolean visitsEntries) {
         long cursorPosition = hasCursor() ? cursor.position : -1;
         boolean stalled = hasCursor() && cursorPosition == cursorPositionAtRescan;
         cursorPositionAtRescan = cursorPosition;
         stalledRescanCount = stalled ? stalledRescanCount + 1 : 0;
-        lowerBoundGain = stalled ? lowerBoundGain : 0;
+        hasLowerBoundGain &= stalled;
         if (!stalled || !changedSinceRescan || !visitsEntries) {
             return 0;
         }
@@ -130,12 +132,16 @@ final class QueueTracker {
         bounds.copyFrom(cursorBounds);
         int visitedCount = 0;
         for (Entry entry = cursor; !entry.isSentinel(); visitedCount++) {
-            settleCheck(entry, bounds, graph);
+            if (entry.code != Entry.SETTLED) {
+                applyRead(
+                        entry, bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly), graph);
+            }
             bounds.addConditional(entry.amount, entry.getMinimum());
             bounds.addCommitted(entry.next.delta);
             entry = entry.isUpdate ? queue.sentinel : entry.next;
         }
-        lowerBoundGain = updateCount == 0 ? bounds.subtractLowerBounds(queue) : 0;
+        lowerBoundGain = bounds.getLow() - queue.getLow();
+        hasLowerBoundGain = updateCount == 0 && bounds.getLow() != Long.MIN_VALUE;
         return visitedCount;
     }
 
@@ -165,10 +171,13 @@ final class QueueTracker {
     }
 
     private boolean settleCheck(Entry entry, Bounds bounds, DependencyGraph graph) {
-        if (entry.code == Entry.SETTLED) {
-            return true;
-        }
-        long read = bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly);
+        return entry.code == Entry.SETTLED
+                || applyRead(
+                        entry, bounds.evaluate(entry.minimum, entry.maximum, entry.code, queue.pool.exactOnly), graph);
+    }
+
+    /** Returns whether read settles the check of entry. */
+    private boolean applyRead(Entry entry, long read, DependencyGraph graph) {
         if (read == LegRead.UNSETTLED) {
             return false;
         }

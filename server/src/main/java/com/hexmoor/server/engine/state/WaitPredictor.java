@@ -193,8 +193,10 @@ public final class WaitPredictor {
             // The account's state fails the check, unless an undecided update changes it.
             return stalledAccounts == null || (queue != null && queue.hasUndecidedUpdate());
         }
-        long minimum = queue == null ? check.minimum : addSaturating(check.minimum, -queue.estimateLowerBoundGain());
-        return accounts.sums.evaluate(tag, accounts.table.getBalance(slot), minimum, check.maximum, check.code) < 0;
+        long read = queue == null
+                ? accounts.sums.evaluate(tag, accounts.table.getBalance(slot), check.minimum, check.maximum, check.code)
+                : queue.estimateRead(check.minimum, check.maximum, check.code);
+        return read < 0;
     }
 
     private long getReservedAmount(long account) {
