@@ -22,11 +22,20 @@ heap. [Strict probes](waiting-work-past-the-probe.md) replaced it, and apply onl
 **Tests.** `NeedlessRefusalTest.saturatedLedgerTakesFundedTransfersWhoseSumExceedsTheBalance` failed before the fix. `WaitProbeTest` covers each rule; its
 `operationInFlightCausesNoWaitJustAfterAnotherStalls` failed before the strict probes. The first runs of the process test after the fix refused none of 20,100 transfers, and none of 20,520 with a ledger saturated by its heap.
 
+## Funds in flight
+
+A strict probe refused a transfer that only one in flight funds, although that one was healthy. The gateway now holds such a transfer and probes it again every 20 ms, so it is admitted
+once its funds are decided. The hold ends 200 ms after the frame's arrival, when its funds count as stalled. Counting from the arrival keeps the holds of one connection from adding up.
+
+**Cost.** While probes are strict, a refusal and the connection's later operations can be 200 ms late, and a frame can be probed ten times.
+
+`LostLedgerBacklogTest.fullNodeTakesATransferFundedByOneInFlightJustAfterAStall` failed before.
+
 ## Why it stays open
 
-A strict probe refuses a transfer that only one in flight funds, although that one may be healthy. It also refuses one that would be rejected, or has a condition with a
-maximum. Whether an operation in flight will stall depends on faults that have not happened yet, and a sequenced operation cannot be withdrawn. A node without heap
-for that case must therefore refuse, or risk a pause of all its ledgers. Probes are strict from 78% of the budget for a second after a new stall, and from 88% always.
-The retry commits once its funds are decided. Holding it on the gateway instead would delay its connection's later transfers, and was not tried.
+A strict probe still refuses a transfer that would be rejected, or has a condition with a maximum. No probe can clear it safely. Between the probe and the sequencing, another gateway may
+sequence a credit to its account from a ledger that is then lost. Its check then waits, and a sequenced operation cannot be withdrawn. Answering `rejected` without sequencing it would break
+"acknowledged means saved" and serial equivalence. A node without heap for that case must therefore refuse, or risk a pause of all its ledgers. Probes are strict from 78% of the budget for a
+second after a new stall, and from 88% always.
 
-`LostLedgerBacklogTest.fullNodeTakesATransferFundedByOneInFlightJustAfterAStall` is expected to fail.
+`LostLedgerBacklogTest.fullNodeRejectsAnUnfundedTransferJustAfterAStall` is expected to fail.

@@ -27,6 +27,11 @@ final class WaitProbes {
     /** After this time a probe is repeated for which some ledger had no usable link. */
     private static final long UNSENT_RETRY_NANOS = 20_000_000;
 
+    /** How long after its arrival an operation may wait for funds in flight. Later, those count as stalled. */
+    private static final long MAX_HOLD_NANOS = 200_000_000;
+
+    private static final long HELD_RETRY_NANOS = 20_000_000;
+
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
 
@@ -45,10 +50,19 @@ final class WaitProbes {
 
         private final long creditRenewalCount = admission.getCreditRenewalCount();
 
+        private final long startNanos;
+        private final long holdEndNanos;
         private long expiryNanos;
 
-        private Probe(int itemCount) {
-            pendingCounts = new byte[itemCount];
+        private Probe(QueuedFrame frame, long nowNanos) {
+            pendingCounts = new byte[frame.itemCount];
+            startNanos = nowNanos;
+            holdEndNanos = frame.arrivalNanos + MAX_HOLD_NANOS;
+        }
+
+        /** Returns whether only strictness refuses the item, so that it is probed again while operations in flight are decided. */
+        private boolean isHeld(int itemIndex, long nowNanos) {
+            return nowNanos < holdEndNanos && mayWait(itemIndex) && !waitingItems.get(itemIndex);
         }
 
         private boolean mayWait(int itemIndex) {
@@ -59,6 +73,7 @@ final class WaitProbes {
         private boolean coversItem(int itemIndex, long nowNanos) {
             return nowNanos < expiryNanos
                     && probedItems.get(itemIndex)
+                    && (nowNanos < startNanos + HELD_RETRY_NANOS || !isHeld(itemIndex, nowNanos))
                     && (!uncertainItems.get(itemIndex)
                             || mayWait(itemIndex)
                             || creditRenewalCount == admission.getCreditRenewalCount());
@@ -109,6 +124,7 @@ final class WaitProbes {
         Probe probe = frame.probe;
         return probe != null
                 && probe.coversItem(frame.nextItemIndex, nowNanos)
+                && !probe.isHeld(frame.nextItemIndex, nowNanos)
                 && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
     }
 
@@ -169,7 +185,7 @@ final class WaitProbes {
     /** Returns whether the requests were sent. */
     private boolean probeFrame(
             ClientConnection connection, QueuedFrame frame, RetryFilter.ItemDecoder decoder, long nowNanos) {
-        var probe = new Probe(frame.itemCount);
+        var probe = new Probe(frame, nowNanos);
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         var items = new ByteReader().wrap(frame.items.getArray(), frame.items.getOffset(), frame.items.getRemaining());

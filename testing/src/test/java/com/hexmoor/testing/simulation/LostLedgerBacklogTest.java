@@ -35,6 +35,7 @@ class LostLedgerBacklogTest {
     private static final long FIRST_CUSTOMER = 5_000_000;
     private static final int PAYEE_COUNT = 60;
     private static final String INDEPENDENCE_PROMISE = "a transfer that depends on no waiting one commits";
+    private static final String REJECTION_PROMISE = "a transfer that depends on no waiting one gets its outcome";
     private static final String INPUT_PROMISE = "every copy of USD takes its input";
 
     private final StartedCluster cluster = new StartedCluster(
@@ -113,7 +114,6 @@ class LostLedgerBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void fullNodeTakesATransferFundedByOneInFlightJustAfterAStall() {
         checkTransferFundedInFlight(700 * MILLISECOND);
     }
@@ -121,6 +121,17 @@ class LostLedgerBacklogTest {
     @Test
     void fullNodeTakesATransferFundedByOneInFlightLaterInAStall() {
         checkTransferFundedInFlight(3 * SECOND);
+    }
+
+    @Test
+    @ExpectedFailure(REJECTION_PROMISE)
+    void fullNodeRejectsAnUnfundedTransferJustAfterAStall() {
+        checkUnfundedTransfer(700 * MILLISECOND);
+    }
+
+    @Test
+    void fullNodeRejectsAnUnfundedTransferLaterInAStall() {
+        checkUnfundedTransfer(3 * SECOND);
     }
 
     @Test
@@ -285,8 +296,8 @@ class LostLedgerBacklogTest {
                 .allMatch(position -> position >= expectedPosition);
     }
 
-    /** Fills USD's budget with waiting debits, and delayNanos later pays 1 to an idle, empty account and back. */
-    private void checkTransferFundedInFlight(long delayNanos) {
+    /** Fills USD's budget with waiting debits, waits for delayNanos, and returns an idle, empty account. */
+    private long fillBudget(long delayNanos) {
         int debitCount = 100 * PAYEE_COUNT;
         long idle = FIRST_CUSTOMER + debitCount;
         openCustomers("USD", debitCount + 1);
@@ -294,7 +305,21 @@ class LostLedgerBacklogTest {
         submitOperations(100, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
         submitOperations(debitCount, index -> Transfer.of(createId(), "USD", FIRST_CUSTOMER + index, MAKER, 1));
         scheduler.runFor(delayNanos);
+        return idle;
+    }
 
+    private void checkUnfundedTransfer(long delayNanos) {
+        long idle = fillBudget(delayNanos);
+        SimulatedClient.Call call = submitOperations(1, _ -> Transfer.of(createId(), "USD", idle, MAKER, 1))
+                .getFirst();
+        scheduler.runUntil(() -> call.getLastResult() != null, SECOND);
+
+        assertThat(call.getLastResult().code()).as(REJECTION_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+    }
+
+    /** Pays 1 to the idle account and back. */
+    private void checkTransferFundedInFlight(long delayNanos) {
+        long idle = fillBudget(delayNanos);
         List<SimulatedClient.Call> calls = submitOperations(
                 2, index -> Transfer.of(createId(), "USD", index == 0 ? MAKER : idle, index == 0 ? idle : MAKER, 1));
         scheduler.runUntil(() -> calls.getLast().getLastResult() != null, SECOND);
