@@ -6,6 +6,6 @@
 
 **Cause.** The JDK's decoder reports a high surrogate and the next code unit, here the line feed, as one malformed sequence.
 
-**State.** Open, and no fix was built. It would take a UTF-16 decoder of this project's own. The joined line is refused, and submitting the corrected file sends both.
+**Fix.** `MarkingDecoder` still lets the JDK decode, and shortens that malformed sequence to the surrogate. Account files use it too.
 
-**Test.** `MalformedEncodingTest.unpairedSurrogateHidesNoLine` is expected to fail.
+**Test.** `MalformedEncodingTest.unpairedSurrogateHidesNoLine` failed before the fix.

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
-import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +35,7 @@ public final class TextFiles {
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        return new InputStreamReader(
-                stream,
-                Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
-                        .newDecoder()
-                        .onMalformedInput(CodingErrorAction.REPLACE)
-                        .replaceWith(MALFORMED_MARKER));
+        Charset charset = Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"));
+        return new InputStreamReader(stream, new MarkingDecoder(charset, MALFORMED_MARKER));
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.cli.io.TextFiles;
 import com.hexmoor.cli.io.TransferLines;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MalformedEncodingTest {
     @Test
-    @ExpectedFailure("the second line")
     void unpairedSurrogateHidesNoLine(@TempDir Path directory) throws IOException {
         String text = "\uFEFF{\uD83D\n{}\n";
         ByteBuffer bytes = ByteBuffer.allocate(Character.BYTES * text.length());
