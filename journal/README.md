@@ -212,6 +212,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [objects-left-in-the-previous-store](objects-left-in-the-previous-store.md) | A change of `archive_url` left history in the previous store |
 | [open-leads](open-leads.md) | Open leads |
 | [order-check-matched-an-old-message](order-check-matched-an-old-message.md) | The simulator's order check missed a documented exception |
+| [other-content-passed-for-a-repeat](other-content-passed-for-a-repeat.md) | `submit` took a line with a reused id for a repeat |
 | [outcome-conflict-rebuild-loop](outcome-conflict-rebuild-loop.md) | One wrong outcome made the correct replicas rebuild forever |
 | [overtaken-token-table](overtaken-token-table.md) | A valid token was reported as revoked |
 | [own-pause-as-silence](own-pause-as-silence.md) | A paused gateway reported healthy ledgers as lost |

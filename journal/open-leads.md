@@ -25,7 +25,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
 | `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
-| `UnfinishedLines` | A line with the same id and other content counts as a repeat. |
 | A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
 | `AddressBook.reloadIfChanged` | An unreadable `cluster.toml` may stay ignored after `chmod`. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |

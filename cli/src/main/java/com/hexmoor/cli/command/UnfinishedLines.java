@@ -6,25 +6,37 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.OperationMapper;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.ResultCode;
-import com.hexmoor.protocol.model.TransferId;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The lines that ended as unknown or with a retryable refusal. No later line on one of their ledgers is sent or resent,
- * because it could be rejected permanently for lack of their effect. A repeat of such a line takes its turn.
+ * because it could be rejected permanently for lack of their effect. A repeat of such a line, with the same id and content,
+ * takes its turn.
  */
 final class UnfinishedLines {
     /** Further unfinished lines are not remembered by id, so their ledgers stay stopped until the command ends. */
     static final int MAX_LINE_COUNT = 100_000;
 
-    private record Key(@Nullable TransferId id, List<String> ledgers) {}
+    /** digest stands for the id and the content, which can take kilobytes. */
+    private record Key(UUID digest, List<String> ledgers) {
+        Key(LedgerOperation operation) {
+            this(
+                    UUID.nameUUIDFromBytes(operation.toString().getBytes(StandardCharsets.UTF_8)),
+                    OperationMapper.listLedgerCodes(operation).stream()
+                            .map(LedgerCodes::normalize)
+                            .sorted()
+                            .distinct()
+                            .toList());
+        }
+    }
 
     private static final class Line {
         final long lineNumber;
@@ -59,25 +71,19 @@ final class UnfinishedLines {
 
     /** One thread submits all lines, in order. */
     CompletableFuture<Result> submitLine(long lineNumber, LedgerOperation operation) {
-        var key = new Key(
-                operation.id(),
-                OperationMapper.listLedgerCodes(operation).stream()
-                        .map(LedgerCodes::normalize)
-                        .sorted()
-                        .distinct()
-                        .toList());
         return submitOperation
-                .apply(operation, () -> checkAttempt(lineNumber, key))
+                .apply(operation, () -> checkAttempt(lineNumber, operation))
                 .thenApply(result -> {
-                    recordResult(lineNumber, key, result.code());
+                    recordResult(lineNumber, operation, result.code());
                     return result;
                 });
     }
 
-    private synchronized void checkAttempt(long lineNumber, Key key) {
+    private synchronized void checkAttempt(long lineNumber, LedgerOperation operation) {
         if (linesByKey.isEmpty() && firstDroppedLines.isEmpty()) {
             return;
         }
+        var key = new Key(operation);
         Line original = linesByKey.get(key);
         long firstLineNumber = original == null ? lineNumber : Math.min(lineNumber, original.lineNumber);
         for (String ledger : key.ledgers()) {
@@ -96,7 +102,11 @@ final class UnfinishedLines {
         }
     }
 
-    private synchronized void recordResult(long lineNumber, Key key, ResultCode code) {
+    private synchronized void recordResult(long lineNumber, LedgerOperation operation, ResultCode code) {
+        if (!code.isRetryable() && linesByKey.isEmpty()) {
+            return;
+        }
+        var key = new Key(operation);
         if (code.isRetryable() && linesByKey.size() >= MAX_LINE_COUNT && !linesByKey.containsKey(key)) {
             var line = new Line(lineNumber, code);
             key.ledgers()

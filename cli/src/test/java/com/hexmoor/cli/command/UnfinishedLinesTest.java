@@ -80,6 +80,16 @@ class UnfinishedLinesTest {
     }
 
     @Test
+    void lineWithTheSameIdAndOtherContentIsNoRepeat() {
+        submitTransfer(1, "USD").failWith(ResultCode.OVERLOADED);
+
+        var _ = lines.submitLine(2, Transfer.of(TransferId.of(1), "USD", 1, 2, 99));
+
+        assertThat(calls.getLast().trySend()).as("the line with other content").isFalse();
+        assertThat(submitTransfer(1, "usd").trySend()).isTrue();
+    }
+
+    @Test
     void linesAboveTheLimitAreDroppedAndStillNotOvertaken() {
         int limit = UnfinishedLines.MAX_LINE_COUNT;
         for (int id = 1; id <= limit + 1; id++) {
