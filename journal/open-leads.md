@@ -28,7 +28,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
 | `AddressBook.reloadIfChanged` | An unreadable `cluster.toml` may stay ignored after `chmod`. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |
-| `AccountOpener.recordFailure` | After a conflict and then an outage, the error names only the conflict. |
 
 ## Not tried on real processes
 

@@ -8,8 +8,11 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.model.ResultCode;
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens many accounts through the bulk API. After a refusal or a timeout it submits no more. */
@@ -48,8 +51,11 @@ public final class AccountOpener {
         submitBatch();
         results.answers.acquireUninterruptibly(unansweredCount);
         unansweredCount = 0;
-        if (results.firstFailure != null) {
-            throw new IllegalStateException(results.firstFailure + " (" + describeCounts() + "; repeating it is safe)");
+        String failures = Stream.of(results.firstRefusal, results.firstConflict)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining("; "));
+        if (!failures.isEmpty()) {
+            throw new IllegalStateException(failures + " (" + describeCounts() + "; repeating it is safe)");
         }
     }
 
@@ -85,9 +91,13 @@ public final class AccountOpener {
         long unknownCount;
 
         @Nullable
-        String firstFailure;
+        String firstRefusal;
 
-        private long firstFailureTag;
+        /** The one with the lowest tag, because openings need not be added in the order of their tags. */
+        @Nullable
+        String firstConflict;
+
+        private long firstConflictTag;
 
         @Override
         public void onOutcome(long tag, int outcome, long position, long timeMillis) {
@@ -97,7 +107,11 @@ public final class AccountOpener {
                 repeatedCount++;
             } else {
                 conflictCount++;
-                recordFailure(tag, ResultCode.fromOutcome(outcome), "the account was opened with other values");
+                if (firstConflict == null || tag < firstConflictTag) {
+                    firstConflictTag = tag;
+                    firstConflict = describeFailure(
+                            tag, ResultCode.fromOutcome(outcome), "the account was opened with other values");
+                }
             }
             answers.release();
         }
@@ -106,16 +120,14 @@ public final class AccountOpener {
         public void onFailure(long tag, ResultCode code, String message) {
             isStopped = true;
             unknownCount += code == ResultCode.TIMEOUT ? 1 : 0;
-            recordFailure(tag, code, message);
+            if (firstRefusal == null) {
+                firstRefusal = describeFailure(tag, code, message);
+            }
             answers.release();
         }
 
-        /** Keeps the failure with the lowest tag, because openings need not be added in the order of their tags. */
-        private void recordFailure(long tag, ResultCode code, String message) {
-            if (firstFailure == null || (tag < firstFailureTag && !isStopped)) {
-                firstFailureTag = tag;
-                firstFailure = describeTag.apply(tag) + ": " + code + ": " + message;
-            }
+        private String describeFailure(long tag, ResultCode code, String message) {
+            return describeTag.apply(tag) + ": " + code + ": " + message;
         }
     }
 }
