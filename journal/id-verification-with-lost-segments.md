@@ -7,13 +7,13 @@
 **Cause.** The verification reads the record of every id in the runs, and retries one that is unavailable.
 
 **Fix.** From two minutes after its start, the verification skips the records of lost segments, and logs `id_records_lost`. A segment is lost if its file is deleted, a permanent store
-answers that it lacks the object, and no copy from a previous store or a restore's source is pending. An outage is no loss. The skipped entries stay in the runs, so their ids are not fresh.
+lacks the object or repeatedly returns it damaged, and no copy from a previous store or a restore's source is pending. An outage is no loss. The skipped entries stay in the runs, so their ids are not fresh.
 
 **Cost and limits.** One more pass over the runs for each window with a lost record. Such entries are only counted and checked for repeated positions, so a [misplaced page](misplaced-id-page.md)
 passes if it has the same entry count and all its differing entries refer to lost records. That takes a damaged disk in addition to a loss outside the fault model.
-A segment that is present but damaged still stops the verification until its object is recovered or removed.
+The first fix missed a segment that is present but damaged. All of its records are now skipped, also the readable ones.
 
-**Tests.** In `IdVerificationTest`, `verificationEndsAlthoughArchivedSegmentsAreLost`, `verificationEndsWithEverySecondSegmentLost` and `verificationSkipsNoRecordOfAnUnavailableArchive`.
+**Tests.** In `IdVerificationTest`, `verificationEndsAlthoughArchivedSegmentsAreLost`, `verificationEndsAlthoughArchivedSegmentsAreDamaged`, `verificationEndsWithEverySecondSegmentLost` and `verificationSkipsNoRecordOfAnUnavailableArchive`.
 
 ## Why it stays open
 

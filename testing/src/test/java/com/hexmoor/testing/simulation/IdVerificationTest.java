@@ -70,6 +70,18 @@ class IdVerificationTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {40, -1})
+    void verificationEndsAlthoughArchivedSegmentsAreDamaged(int byteOffset) {
+        removedSegments.values().forEach(content -> content[Math.floorMod(byteOffset, content.length)] ^= 1);
+        objects.putAll(removedSegments);
+        context.getScheduler().runFor(60 * SECOND);
+        assertThat(listVerificationProblems()).isNotEmpty();
+
+        context.getScheduler().runFor(90 * SECOND);
+        assertThat(listVerificationProblems()).as(PROMISE).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void verificationSkipsNoRecordOfAnUnavailableArchive(boolean isUnmounted) {
         if (isUnmounted) {

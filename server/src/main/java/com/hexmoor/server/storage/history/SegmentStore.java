@@ -8,6 +8,7 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -173,7 +174,7 @@ final class SegmentStore {
 
     /**
      * Returns the last position of the segment that held position if that segment is lost, and otherwise 0. It is lost if its
-     * file is deleted, a permanent store answers that it lacks the object, and no other store is expected to supply it.
+     * file is deleted, a permanent store lacks the object or has a damaged one, and no other store is expected to supply it.
      */
     long findLostSegmentEnd(long position) {
         long deletedCount = deleted.segmentCount();
@@ -188,8 +189,20 @@ final class SegmentStore {
         String key = archive.getSegmentKey(number);
         boolean isLost = !isCopyPending.test(key)
                 && !objects.isInherited(key)
-                && objects.verifyPermanentCopy(() -> objects.getSize(key) == Archive.ABSENT);
+                && objects.verifyPermanentCopy(() -> objects.getSize(key) == Archive.ABSENT || isDamaged(objects, key));
         return isLost ? readRange.apply(number).lastPosition() : 0;
+    }
+
+    /** Reads the whole object, and again if the response is damaged. */
+    private static boolean isDamaged(Archive objects, String key) {
+        try {
+            return ChecksummedObjects.retryIfDamaged(() -> {
+                ArchivedHistory.verifySegment(objects, key);
+                return false;
+            });
+        } catch (CorruptDataException damage) {
+            return true;
+        }
     }
 
     /** Calls reader with a reference to the segment, which is valid during the call. */
