@@ -8,6 +8,10 @@
 
 **Fix.** Both check the marker, and so does the periodic check of free space. A node without it creates it again and stops, and its next start recovers from what is left. Only stopping was rejected by reasoning: after a partial deletion, the start would still refuse the directory.
 
+**Second fix.** A marker that was replaced, as by copying a backup over the directory, passed the check although the open files were unlinked. The check now compares the file key.
+
+A sequencer may thus start with any subset of its files. That is safe, because it [distrusts its disk](../docs/sequencer.md#the-restart-rule) after every start, and a deletion that spared the marker always had that result.
+
 **Cost.** One `stat` for each opened file. Deleting only the marker now stops the node once.
 
-**Test.** `DataDirectoryTest.deletedMarkerIsFatalAndTheNextStartAcceptsTheDirectory`.
+**Tests.** `DataDirectoryTest.deletedMarkerIsFatalAndTheNextStartAcceptsTheDirectory` and `replacedMarkerIsFatal`; `SequencerStorageTest.leaderWithHalfOfItsFilesDeletedLosesNothing`.

@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A locked data directory. An empty marker file states the format version, cluster and node in its name, where damage
@@ -47,6 +48,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     private final Path root;
     private final Path markerFile;
     private final FileChannel marker;
+    private final @Nullable Object markerKey;
     private final FileStore store;
     private final Consumer<Throwable> onFatalError;
 
@@ -68,6 +70,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
             // The lock follows the file. From here on, the earlier release refuses the directory.
             Files.move(migratedMarker, markerFile, StandardCopyOption.ATOMIC_MOVE);
         }
+        markerKey = Files.readAttributes(markerFile, BasicFileAttributes.class).fileKey();
         forceDirectory(this.root);
         store = Files.getFileStore(this.root);
     }
@@ -176,21 +179,26 @@ public final class DataDirectory implements Disk, AutoCloseable {
     }
 
     /**
-     * Stops the node if its marker is deleted, because its lock is gone and its open files may be unlinked too. The marker
-     * is created again, so that the next start recovers from the remaining files instead of refusing them.
+     * Stops the node if its marker is deleted or replaced, because its lock is gone and its open files may be unlinked too. A
+     * deleted marker is created again, so that the next start recovers from the remaining files instead of refusing them.
      */
     private void requireMarker() throws IOException {
-        if (readAttributes(markerFile).isEmpty()) {
-            var failure = new IOException("the marker " + markerFile + " was deleted while the node was running");
+        Optional<BasicFileAttributes> attributes = readAttributes(markerFile);
+        if (attributes.isPresent() && Objects.equals(attributes.get().fileKey(), markerKey)) {
+            return;
+        }
+        var failure = new IOException("the marker " + markerFile + " was "
+                + (attributes.isEmpty() ? "deleted" : "replaced") + " while the node was running");
+        if (attributes.isEmpty()) {
             try {
                 Files.write(markerFile, new byte[0]);
                 forceDirectory(root);
             } catch (IOException e) {
                 failure.addSuppressed(e);
             }
-            onFatalError.accept(failure);
-            throw failure;
         }
+        onFatalError.accept(failure);
+        throw failure;
     }
 
     private void acquireLock() throws IOException {

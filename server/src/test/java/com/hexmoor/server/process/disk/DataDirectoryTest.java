@@ -58,6 +58,20 @@ class DataDirectoryTest {
         assertThat(failures).hasSize(2);
     }
 
+    /** Copying a backup over the directory replaces the marker, and unlinks the open files too. */
+    @Test
+    void replacedMarkerIsFatal() throws IOException {
+        List<Throwable> failures = new ArrayList<>();
+        try (var running = new DataDirectory(root, CLUSTER_ID, "a", failures::add)) {
+            Path markerFile = root.resolve("hexmoor.v" + DataDirectory.FORMAT_VERSION + "." + CLUSTER_ID + ".a.lock");
+            Files.delete(markerFile);
+            Files.createFile(markerFile);
+
+            assertThatThrownBy(running::getFreeBytes).hasStackTraceContaining("was replaced");
+        }
+        assertThat(failures).hasSize(1);
+    }
+
     @Test
     void storesFilesAcrossRestarts() throws IOException {
         byte[] content = new byte[3_000_001];
