@@ -297,6 +297,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [unreachable-old-archive](unreachable-old-archive.md) | A restored cluster needed the old archive to start and to make a backup |
 | [unreachable-replicas-refused-lookups](unreachable-replicas-refused-lookups.md) | A gateway with lost or slow links to the replicas refused fresh random ids |
 | [unread-reply-memory](unread-reply-memory.md) | Unread small replies exhausted a gateway's memory |
+| [unreadable-cluster-file](unreadable-cluster-file.md) | An unreadable `cluster.toml` stayed ignored after `chmod` |
 | [unreadable-log-sector](unreadable-log-sector.md) | An unreadable sector stopped a sequencer at every start |
 | [unreadable-mapped-page](unreadable-mapped-page.md) | An unreadable sector of a mapped id file stopped the node |
 | [unrepeated-segment-request](unrepeated-segment-request.md) | A sequencer took a peer's empty answer for final |

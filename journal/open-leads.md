@@ -26,7 +26,6 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
 | A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
-| `AddressBook.reloadIfChanged` | An unreadable `cluster.toml` may stay ignored after `chmod`. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |
 
 ## Not tried on real processes

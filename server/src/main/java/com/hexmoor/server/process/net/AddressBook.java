@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +39,9 @@ final class AddressBook {
     private final Map<Integer, CompletableFuture<InetSocketAddress>> lookups = new HashMap<>();
     private ClusterConfig cluster;
     private @Nullable FileTime loadedTime;
+
+    /** The modification time of the last file that could not be read, so that it causes one warning. */
+    private @Nullable FileTime unreadableTime;
 
     AddressBook(Path clusterFile, ClusterConfig cluster, EventLog log) {
         this(clusterFile, cluster, log, InetSocketAddress::new);
@@ -91,7 +95,14 @@ final class AddressBook {
             }
         } catch (IOException e) {
             log.log(Level.DEBUG, "configuration_unreadable", "cause", e);
-        } catch (IllegalArgumentException | UncheckedIOException e) {
+        } catch (UncheckedIOException e) {
+            if (!Objects.equals(loadedTime, unreadableTime)) {
+                log.log(Level.WARNING, "configuration_ignored", "cause", e.getMessage());
+            }
+            // A change of the permissions keeps the modification time, so the next call reads the file again.
+            unreadableTime = loadedTime;
+            loadedTime = null;
+        } catch (IllegalArgumentException e) {
             log.log(Level.WARNING, "configuration_ignored", "cause", e.getMessage());
         }
         return cluster;

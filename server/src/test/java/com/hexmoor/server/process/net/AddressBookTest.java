@@ -3,14 +3,21 @@ package com.hexmoor.server.process.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.ClusterToml;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.config.Settings;
 import com.hexmoor.server.config.Topology;
 import com.hexmoor.server.process.EventLog;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +29,31 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AddressBookTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** A directory stands in for a file without read permission, which root could read. Like chmod, the test keeps the time. */
+    @Test
+    void unreadableFileIsReadAgainAtTheSameModificationTime(@TempDir Path directory) throws IOException {
+        var topology = new Topology(List.of("USD"), 1, 1, 0);
+        ClusterConfig cluster = topology.createCluster(new UUID(0, 1), "ad".repeat(32), new Settings(Map.of()));
+        ClusterConfig edited = cluster.withNodes(cluster.nodes().stream()
+                .map(node -> node.withAddress(Topology.LOOPBACK_HOST, 7400 + 10 * node.index()))
+                .toList());
+        Path file = Files.createDirectory(directory.resolve("cluster.toml"));
+        FileTime modifiedTime = Files.getLastModifiedTime(file);
+        var output = new ByteArrayOutputStream();
+        var addresses = new AddressBook(
+                file,
+                cluster,
+                new EventLog("relay-0", Level.WARNING, new PrintStream(output, true, StandardCharsets.UTF_8)));
+        assertThat(addresses.reloadIfChanged()).isEqualTo(cluster);
+        assertThat(addresses.reloadIfChanged()).isEqualTo(cluster);
+
+        Files.delete(file);
+        Files.setLastModifiedTime(Files.writeString(file, ClusterToml.format(edited)), modifiedTime);
+
+        assertThat(addresses.reloadIfChanged()).as(output::toString).isEqualTo(edited);
+        assertThat(output.toString(StandardCharsets.UTF_8)).containsOnlyOnce("configuration_ignored");
+    }
 
     @Test
     void slowOrFailedLookupYieldsTheLastAddress(@TempDir Path directory) {
