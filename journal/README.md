@@ -233,6 +233,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |
 | [replaced-gateway-token-checks](replaced-gateway-token-checks.md) | Nodes checked tokens only with removed gateways |
+| [restarted-query-on-a-stalled-gateway](restarted-query-on-a-stalled-gateway.md) | A restarted query kept the client on a stalled gateway |
 | [restore-after-ledger-add](restore-after-ledger-add.md) | No ledger could be restored just after `ledger add` |
 | [restore-at-an-old-position](restore-at-an-old-position.md) | A restore succeeded at an old position |
 | [restore-by-another-user](restore-by-another-user.md) | A cluster that root had restored made no backup |

@@ -340,11 +340,20 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
             connector.disconnect("it reaches no sequencer");
         } else if (stalls.isStalled(nowNanos, calls)
                 && nowNanos - resendDeadlineNanos >= 0
-                // While a ledger is lost every gateway seems stalled, and a long query would restart without end.
-                && !calls.hasRestartedQuery()
+                && !isAwaitingRestartedQuery()
                 && canResendCalls()) {
             connector.abandonGateway("it completes no operation");
         }
+    }
+
+    /**
+     * While a ledger is lost every gateway seems stalled, and a long query would restart without end. This gateway may really
+     * be stalled, however, so half of the query's time is kept for the next one.
+     */
+    private boolean isAwaitingRestartedQuery() {
+        return connector.mayBeReceivingRestartedQuery()
+                || calls.getRequests().stream()
+                        .anyMatch(request -> request.isRestartedQuery() && request.isInFirstHalf(nowNanos));
     }
 
     /** Calls that are refused at once complete before any tick. */

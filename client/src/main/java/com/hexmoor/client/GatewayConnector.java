@@ -248,10 +248,14 @@ final class GatewayConnector implements GatewayConnection.Owner {
         return new GatewayConnection(transport, gateway, hello, windowBytes, this);
     }
 
+    /** Returns whether a partly received frame may be the reply to a query that has been restarted. */
+    boolean mayBeReceivingRestartedQuery() {
+        return current != null && current.isReceivingFrame() && handler.hasRestartedQuery();
+    }
+
     /** Like a failover, this resends every unanswered call in order before any new one. */
     private void moveTo(GatewayConnection replacement) {
-        if (!handler.canResendCalls()
-                || (current != null && current.isReceivingFrame() && handler.hasRestartedQuery())) {
+        if (!handler.canResendCalls() || mayBeReceivingRestartedQuery()) {
             replacement.close();
             return;
         }

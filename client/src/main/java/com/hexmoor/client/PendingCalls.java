@@ -54,9 +54,7 @@ final class PendingCalls {
     }
 
     boolean hasRestartedQuery() {
-        return requests.values().stream()
-                .anyMatch(request ->
-                        request.isInFlight && request.wasAbandoned && StallDetector.isQuery(request.request));
+        return requests.values().stream().anyMatch(PendingRequest::isRestartedQuery);
     }
 
     void addCall(PendingCall call) {

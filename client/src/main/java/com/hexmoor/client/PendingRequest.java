@@ -20,7 +20,8 @@ final class PendingRequest extends PendingCall {
     final Request request;
     final CompletableFuture<Reply> future;
     boolean isInFlight;
-    boolean wasAbandoned;
+    private boolean wasAbandoned;
+    private long sendNanos;
 
     @Nullable
     Refusal latestRefusal;
@@ -65,7 +66,17 @@ final class PendingRequest extends PendingCall {
         var frame = new ByteWriter(FRAME_BYTES);
         new RequestFrame(id, schedule.getRemainingMillis(nowNanos), request).encode(frame);
         isInFlight = true;
+        sendNanos = nowNanos;
         send.accept(frame);
+    }
+
+    boolean isRestartedQuery() {
+        return isInFlight && wasAbandoned && StallDetector.isQuery(request);
+    }
+
+    /** Returns whether the attempt in flight has used less than half of the time that was left at its start. */
+    boolean isInFirstHalf(long nowNanos) {
+        return nowNanos - sendNanos < schedule.getDeadlineNanos() - nowNanos;
     }
 
     /** Returns false if a second attempt could create a second token, or misreport a revocation. */

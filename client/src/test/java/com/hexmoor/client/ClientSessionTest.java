@@ -304,6 +304,23 @@ class ClientSessionTest implements ResultListener {
     }
 
     @Test
+    void restartedQueryKeepsTheClientOnAStalledGatewayForHalfItsRemainingTime() {
+        timeoutMillis = 60_000;
+        connect(3, true);
+        submit(1);
+        CompletableFuture<Reply> page = sendRequest(new Request.ReadLog(1, 1));
+        advanceTime(3050, true);
+        FakeGateways.Link second = gateways.getLastLink().sendWelcome();
+
+        advanceTime(28_000, true);
+        assertThat(second.isClosed).isFalse();
+        advanceTime(1000, true);
+
+        assertThat(gateways.getLastLink().gateway).isEqualTo(2);
+        assertThat(page).isNotDone();
+    }
+
+    @Test
     void waitingOperationFailsNoTokenCommand() {
         timeoutMillis = 60_000;
         FakeGateways.Link first = connect(2, true);
