@@ -16,9 +16,18 @@ previous release cannot read a longer snapshot. Refusing the log after a sibling
 
 **Third fix.** A replica whose last record ended a segment that it had deleted named no record, and skipped the new log's operations. It now takes that record's time from the catalog.
 
-**Limits.** Only the positions are compared in a segment that the previous release started, and for such a replica that has also lost its catalog: no local file has the time. Both need the
-rollback of every other node, [undetected by the archive](rolled-back-cluster.md).
-
 **Cost.** One more block read for each request, and one more entry in each segment, with 6 bytes for each ledger. Earlier releases ignore the added fields.
 
 **Tests.** Those in `ReplicaDamageTest` whose names start with `replicaOfAnotherLog`.
+
+## Why it stays open
+
+Only the positions are compared in two cases. Both need the rollback of every other node, [undetected by the archive](rolled-back-cluster.md), which is beyond the fault model.
+
+| Case | Why the time is unknown | Expected failure |
+|---|---|---|
+| The next retained segment is the previous release's | That release recorded no time, and the batch is dropped. | `SequencerStorageTest.refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease` |
+| The replica has deleted its last record and lost its catalog | Only the archive has it. | `ReplicaDamageTest.replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations` |
+
+The requests of a correct replica are the same in both cases, so a refusal would stop it too: during an upgrade, or until the archive answers. Those faults are within the model, so this was not built.
+For the second case, the time could also be stored in the history's journal and in snapshots. That changes both formats, and has not been tried.

@@ -19,6 +19,7 @@ import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.Slice;
@@ -160,8 +161,16 @@ final class SequencerGroup {
     }
 
     ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor, int maxBytes) {
+        return fetchSlice(sequencer, ledger, encodeSliceRequest(ledger, cursor, maxBytes));
+    }
+
+    ByteReader fetchSlice(int sequencer, int ledger, LogCursor cursor, HistoryTip tip) {
+        return fetchSlice(sequencer, ledger, tip.encode(encodeSliceRequest(ledger, cursor, Integer.MAX_VALUE)));
+    }
+
+    private ByteReader fetchSlice(int sequencer, int ledger, ByteWriter request) {
         sliceReplies.clear();
-        requestSlice(sequencer, ledger, cursor, maxBytes);
+        send(ledgerProcesses.getFirst(), sequencer, request);
         waitUntil("the slice arrives", () -> !sliceReplies.isEmpty());
         ByteReader reply = sliceReplies.removeFirst();
         assertThat(reply.readByte()).isEqualTo(MessageType.SLICE);
@@ -171,9 +180,13 @@ final class SequencerGroup {
 
     /** Sends a FETCH_SLICE, and does not wait for its reply. */
     void requestSlice(int sequencer, int ledger, LogCursor cursor, int maxBytes) {
+        send(ledgerProcesses.getFirst(), sequencer, encodeSliceRequest(ledger, cursor, maxBytes));
+    }
+
+    private static ByteWriter encodeSliceRequest(int ledger, LogCursor cursor, int maxBytes) {
         var request = new ByteWriter().writeByte(MessageType.FETCH_SLICE).writeVarint(ledger);
         cursor.encode(request);
-        send(ledgerProcesses.getFirst(), sequencer, request.writeVarint(maxBytes));
+        return request.writeVarint(maxBytes);
     }
 
     /** Checks that sequencer serves exactly the published records of ledger from start to the end of the log. */

@@ -7,17 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.server.raft.SegmentRewriter;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedCluster;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.storage.history.HistoryTip;
 import com.hexmoor.server.wire.LogCursor;
 import com.hexmoor.server.wire.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention, slices, damaged files and full disks. */
 class SequencerStorageTest {
@@ -130,6 +138,75 @@ class SequencerStorageTest {
                     .isEqualTo(Slice.STATUS_CONTRADICTED);
         }
         assertThat(group.fetchSlice(0, USD, end).readByte()).isEqualTo(Slice.STATUS_NOT_REACHED);
+    }
+
+    @Test
+    void refusesTipOfAnotherLogInADroppedSegment() {
+        requireOtherTipRefused(() -> {});
+    }
+
+    /** The no-ops of format version 2 end after the log id. */
+    @Test
+    @ExpectedFailure("the status for another log's tip")
+    void refusesTipOfAnotherLogBeforeASegmentOfThePreviousRelease() {
+        requireOtherTipRefused(() -> {
+            IntStream.range(0, 3)
+                    .forEach(sequencer -> group.getMachine(sequencer).crash());
+            for (int sequencer = 0; sequencer < 3; sequencer++) {
+                SegmentRewriter.truncatePayloads(
+                        group.getMachine(sequencer).getDisk(),
+                        group.listSegments(sequencer),
+                        SequencerState.NO_OP_ENTRY,
+                        Long.BYTES);
+            }
+            IntStream.range(0, 3).forEach(group::start);
+            group.waitUntilReady();
+        });
+    }
+
+    /** The tip has the position of the ledger's last operation, and another time. */
+    private void requireOtherTipRefused(Runnable changeLog) {
+        group.commitChunks(EUR, 1);
+        SessionTable.Placement placement = group.gateways.getFirst().placements.getLast();
+        long position = placement.firstPosition() + 4;
+        group.commitChunks(USD, 100);
+        group.checkAcknowledgements();
+        changeLog.run();
+        reportAllDurable(USD, 3);
+        reportAllDurable(EUR, 3);
+        var cursor = new LogCursor(position, 42);
+        assertThat(group.fetchSlice(0, EUR, cursor, new HistoryTip(position, placement.timeMillis(), position))
+                        .readByte())
+                .isEqualTo(Slice.STATUS_OK);
+
+        assertThat(group.fetchSlice(0, EUR, cursor, new HistoryTip(position, placement.timeMillis() - 1000, position))
+                        .readByte())
+                .as("the status for another log's tip")
+                .isEqualTo(Slice.STATUS_CONTRADICTED);
+    }
+
+    /** An interrupted deletion leaves any subset of the files, here on the one disk that shares the last batches with a follower. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void leaderWithHalfOfItsFilesDeletedLosesNothing(long seed) {
+        int leader = group.findLeader();
+        int laggingFollower = (leader + 1) % 3;
+        group.commitChunks(USD, 50);
+        group.getMachine(laggingFollower).crash();
+        group.commitChunks(USD, 30);
+        group.getMachine(leader).crash();
+        SimulatedDisk disk = group.getMachine(leader).getDisk();
+        var paths = new ArrayList<>(disk.listPaths());
+        Collections.shuffle(paths, new Random(seed));
+        paths.subList(0, paths.size() / 2).forEach(disk::loseFile);
+
+        group.start(leader);
+        group.start(laggingFollower);
+        group.waitUntilReady();
+        group.commitChunks(USD, 1);
+
+        group.checkAcknowledgements();
+        group.checkSlices(leader, USD, LogCursor.START);
     }
 
     @Test

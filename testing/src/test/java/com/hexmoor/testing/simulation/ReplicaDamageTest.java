@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.runtime.NodeStatus;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -165,6 +166,16 @@ class ReplicaDamageTest {
 
     @Test
     void replicaOfAnotherLogWithoutALocalRecordDoesNotSkipDroppedOperations() {
+        requireOtherLogRefusedWithoutALocalRecord(false);
+    }
+
+    @Test
+    @ExpectedFailure("the state of the other log")
+    void replicaOfAnotherLogWithoutALocalRecordOrACatalogDoesNotSkipDroppedOperations() {
+        requireOtherLogRefusedWithoutALocalRecord(true);
+    }
+
+    private static void requireOtherLogRefusedWithoutALocalRecord(boolean losesCatalog) {
         var cluster = new DamageCluster(Map.of(
                 "snapshot_min_lag_bytes", "100000000",
                 "archive_url", "file:/archive",
@@ -187,6 +198,9 @@ class ReplicaDamageTest {
             cluster.commitTransfers("USD", 10);
             cluster.commitTransfers("EUR", 1000);
             cluster.replicas.forEach(SimulatedMachine::crash);
+            if (losesCatalog) {
+                machine.getDisk().loseFile(CATALOG);
+            }
         });
     }
 
