@@ -9,8 +9,9 @@
 **Fix.** The log's no-ops list every configured hash that has had a token, and a leader creates none of them again. A mark in the table was rejected: the previous release must read the snapshots during the upgrade.
 Keeping every revoked admin token would bring the leak back.
 
-**Limits.** The list starts with this release, and again after a restore, whose `cluster.toml` has a new hash. Setting a hash from before then creates a token as for any new hash, unless the table still has its revocation.
+**Second fix.** The list started empty after an upgrade or a restore, so a hash from before then was still created again. The first list now has every admin token of the principal `admin`,
+since the previous release evicted none of them. The archived state has the list, and `restore` passes it on. No-ops have it also before the fixed settings are recorded.
 
-**Cost.** 65 bytes in each no-op for each value that the setting has had. Earlier releases ignore them.
+**Cost.** 65 bytes in each no-op and archived state for each value that the setting has had, and for each such token at the upgrade. The previous release ignores them.
 
-**Test.** `SequencerLimitsTest.earlierAdminTokenHashDoesNotRecreateItsEvictedToken`.
+**Tests.** Those in `SequencerLimitsTest` whose names end in `DoesNotRecreateItsEvictedToken`.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param configuration the text of cluster.toml
  * @param creationBounds by ledger index, a position before the ledger's creation; 0 or absent if none is known
  * @param loggedLayoutVersion the version of the last layout that the log has committed, or 0; layout may be from a file
+ * @param adminTokenHashes see {@link SequencerState#getAdminTokenHashes}
  */
 public record ArchivedState(
         long logId,
@@ -30,7 +31,8 @@ public record ArchivedState(
         String configuration,
         TokenTable tokens,
         List<Long> creationBounds,
-        long loggedLayoutVersion) {
+        long loggedLayoutVersion,
+        List<String> adminTokenHashes) {
     /** A second copy of the last state that a leader wrote. An archive of format version 2 has no {@link StateVersion}. */
     public static final String KEY = "cluster/state";
 
@@ -126,7 +128,8 @@ public record ArchivedState(
                 Stream.generate(in::readVarint)
                         .limit(in.hasRemaining() ? in.readCount() : 0)
                         .toList(),
-                in.hasRemaining() ? in.readVarint() : 0);
+                in.hasRemaining() ? in.readVarint() : 0,
+                SequencerState.decodeHashes(in));
     }
 
     void write(Archive archive, String key) {
@@ -138,6 +141,6 @@ public record ArchivedState(
                 .writeString(configuration);
         tokens.encode(out).writeVarint(creationBounds.size());
         creationBounds.forEach(out::writeVarint);
-        return out.writeVarint(loggedLayoutVersion);
+        return SequencerState.encodeHashes(adminTokenHashes, out.writeVarint(loggedLayoutVersion));
     }
 }

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationCodec;
 import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.TokenRole;
 import com.hexmoor.server.auth.Token;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
@@ -108,7 +109,7 @@ final class Proposer {
             initialCommand.encode(buffer);
             appendEntry(SequencerState.TOKEN_ENTRY, state.getPosition(), buffer);
         }
-        if (!isRecorded && state.getFixedSettings() != null) {
+        if (!isRecorded) {
             appendNoOp(state.getLogId(), state.getRestartTerm(), state.getFixedSettings());
         }
     }
@@ -318,6 +319,13 @@ final class Proposer {
     private void appendNoOp(long logId, long restartTerm, @Nullable FixedSettings settings) {
         String adminHash = runtime.getCluster().adminTokenHash();
         var hashes = new ArrayList<>(state.getAdminTokenHashes());
+        if (hashes.isEmpty()) {
+            // An earlier release kept no list, but also evicted no token that could have been configured.
+            state.getTokens().getTokens().stream()
+                    .filter(token ->
+                            token.principalNumber() == TokenTable.ADMIN_PRINCIPAL && token.role() == TokenRole.ADMIN)
+                    .forEach(token -> hashes.add(token.hash()));
+        }
         if (!hashes.contains(adminHash) && state.getTokens().findByHash(adminHash) != null) {
             hashes.add(adminHash);
         }

@@ -15,23 +15,31 @@ import java.util.Objects;
 
 /** What the sequencers of a restored cluster start with. Methods block, and throw ArchiveException or CorruptDataException. */
 public final class RestoredState {
-    /** Each has the batch time at the restored position, and the earlier cluster's tokens. */
+    /** Each has the batch time at the restored position, and the earlier cluster's tokens and admin token hashes. */
     private static final List<String> COPY_KEYS = List.of("cluster/restored-state", "cluster/restored-state.copy");
 
     private RestoredState() {}
 
     /** Makes the cluster of target start with tokens, and keeps its batch times at or after timeMillis. */
-    public static void writeTokens(Archive target, TokenTable tokens, long timeMillis) {
-        ByteWriter payload = tokens.encode(new ByteWriter().writeVarint(timeMillis));
+    public static void writeTokens(Archive target, TokenTable tokens, List<String> adminTokenHashes, long timeMillis) {
+        ByteWriter payload =
+                SequencerState.encodeHashes(adminTokenHashes, tokens.encode(new ByteWriter().writeVarint(timeMillis)));
         COPY_KEYS.forEach(key -> ChecksummedObjects.writeAndVerify(target, key, payload));
     }
 
     /** Makes target restorable before cluster has uploaded a state. It follows {@link #writeTokens}. */
     public static void writeInitialBackup(Archive target, ClusterConfig cluster) {
         long position = cluster.settings().getLong("restored_position", 0);
-        TokenTable tokens =
-                readState(target, position, cluster.ledgers().size()).getTokens();
-        var state = new ArchivedState(0, position, cluster.layout(), ClusterToml.format(cluster), tokens, List.of(), 0);
+        SequencerState restored = readState(target, position, cluster.ledgers().size());
+        var state = new ArchivedState(
+                0,
+                position,
+                cluster.layout(),
+                ClusterToml.format(cluster),
+                restored.getTokens(),
+                List.of(),
+                0,
+                restored.getAdminTokenHashes());
         ChecksummedObjects.writeAndVerify(target, ArchivedState.INITIAL_KEY, state.encode());
     }
 
@@ -57,6 +65,7 @@ public final class RestoredState {
                 .findFirst()
                 .orElseThrow(() ->
                         new CorruptDataException("archive object " + COPY_KEYS.getFirst() + " is missing or damaged"));
-        return SequencerState.createRestored(position, in.readVarint(), ledgerCount, TokenTable.decode(in));
+        return SequencerState.createRestored(
+                position, in.readVarint(), ledgerCount, TokenTable.decode(in), SequencerState.decodeHashes(in));
     }
 }

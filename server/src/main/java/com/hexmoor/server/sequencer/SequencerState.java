@@ -32,6 +32,9 @@ final class SequencerState {
     /** Tells a snapshot's optional log id from its optional layout, which starts with a positive version. */
     private static final int LOG_ID_TAG = 0;
 
+    /** Takes the place of a no-op's fixed settings, which start with a positive size, until they are recorded. */
+    private static final int NO_SETTINGS_TAG = 0;
+
     /** Receives the placement of each chunk of an applied batch. */
     @FunctionalInterface
     interface PlacementListener {
@@ -54,12 +57,14 @@ final class SequencerState {
     private List<String> adminTokenHashes = List.of();
 
     /** Returns the state before the first entry of a log that continues after position. */
-    static SequencerState createRestored(long position, long timeMillis, int ledgerCount, TokenTable tokens) {
+    static SequencerState createRestored(
+            long position, long timeMillis, int ledgerCount, TokenTable tokens, List<String> adminTokenHashes) {
         var state = new SequencerState();
         var ledgers = new BitSet();
         ledgers.set(0, ledgerCount);
         state.summary.addBatch(new LogCursor(position, 0), ledgers);
         state.tokens = tokens;
+        state.adminTokenHashes = adminTokenHashes;
         state.timeMillis = timeMillis;
         return state;
     }
@@ -91,7 +96,7 @@ final class SequencerState {
         return fixedSettings;
     }
 
-    /** Returns each admin_token_hash that has had a token, which the table may have evicted since its revocation. */
+    /** Returns each hash that may have been admin_token_hash and has had a token, which the table may have evicted since. */
     List<String> getAdminTokenHashes() {
         return adminTokenHashes;
     }
@@ -152,18 +157,27 @@ final class SequencerState {
 
     /**
      * Writes the payload of a no-op: long log id, varint restart term, the count and varint time of each ledger's last batch,
-     * and any fixed settings followed by hashes, the new {@link #getAdminTokenHashes}. The snapshot has only the first, because
+     * the fixed settings or NO_SETTINGS_TAG, and hashes, the new {@link #getAdminTokenHashes}. The snapshot has only the first, because
      * the previous release cannot read a longer one.
      */
     ByteWriter encodeNoOp(
             ByteWriter out, long newLogId, long newRestartTerm, @Nullable FixedSettings settings, List<String> hashes) {
         out.writeLong(newLogId).writeVarint(newRestartTerm).writeVarint(lastBatchTimes.length);
         Arrays.stream(lastBatchTimes).forEach(out::writeVarint);
-        if (settings != null) {
-            settings.encode(out).writeVarint(hashes.size());
-            hashes.forEach(out::writeString);
-        }
+        return encodeHashes(hashes, settings == null ? out.writeByte(NO_SETTINGS_TAG) : settings.encode(out));
+    }
+
+    static ByteWriter encodeHashes(List<String> hashes, ByteWriter out) {
+        out.writeVarint(hashes.size());
+        hashes.forEach(out::writeString);
         return out;
+    }
+
+    /** Returns no hash at the end of in, where the data of an earlier release stops. */
+    static List<String> decodeHashes(ByteReader in) {
+        return Stream.generate(in::readString)
+                .limit(in.hasRemaining() ? in.readCount() : 0)
+                .toList();
     }
 
     /** Returns the time of the last batch of ledger before entry, or 0 if entry does not record it. */
@@ -193,11 +207,17 @@ final class SequencerState {
             lastBatchTimes = new long[in.readCount()];
             Arrays.setAll(lastBatchTimes, _ -> in.readVarint());
         }
-        fixedSettings = in.hasRemaining() ? FixedSettings.decode(in) : fixedSettings;
-        if (in.hasRemaining()) {
-            adminTokenHashes =
-                    Stream.generate(in::readString).limit(in.readCount()).toList();
+        if (in.hasRemaining() && !skipTag(in, NO_SETTINGS_TAG)) {
+            fixedSettings = FixedSettings.decode(in);
         }
+        adminTokenHashes = in.hasRemaining() ? decodeHashes(in) : adminTokenHashes;
+    }
+
+    /** Returns whether the next byte of in is tag, and skips it if so. */
+    private static boolean skipTag(ByteReader in, int tag) {
+        boolean isPresent = in.hasRemaining() && in.getArray()[in.getOffset()] == tag;
+        in.skip(isPresent ? 1 : 0);
+        return isPresent;
     }
 
     private void restoreSnapshot(ByteReader in) {
@@ -206,11 +226,7 @@ final class SequencerState {
         timeMillis = in.readVarint();
         sessions = SessionTable.decode(in);
         tokens = TokenTable.decode(in);
-        logId = 0;
-        if (in.hasRemaining() && in.getArray()[in.getOffset()] == LOG_ID_TAG) {
-            in.skip(1);
-            logId = in.readLong();
-        }
+        logId = skipTag(in, LOG_ID_TAG) ? in.readLong() : 0;
         layout = in.hasRemaining() ? Layout.decode(in) : null;
     }
 

@@ -37,7 +37,16 @@ public final class StateArchiver {
     private static final int KEPT_VERSION_COUNT = 2;
 
     /** An immutable copy of what a background task uploads. */
-    private record Upload(StateVersion version, ClusterConfig cluster, TokenTable tokens, long loggedLayoutVersion) {
+    private record Upload(
+            StateVersion version,
+            ClusterConfig cluster,
+            TokenTable tokens,
+            long loggedLayoutVersion,
+            List<String> adminTokenHashes) {
+        Upload(StateVersion version, ClusterConfig cluster, SequencerState state) {
+            this(version, cluster, state.getTokens(), state.getLayoutVersion(), state.getAdminTokenHashes());
+        }
+
         RollbackCheck.CommandVersions getCommandVersions() {
             return new RollbackCheck.CommandVersions(tokens.getVersion(), loggedLayoutVersion);
         }
@@ -151,7 +160,7 @@ public final class StateArchiver {
             return;
         }
         var version = new StateVersion(position, entryIndex, committed.getLogId());
-        var upload = new Upload(version, cluster, tokens, committed.getLayoutVersion());
+        var upload = new Upload(version, cluster, committed);
         startTask(
                 store -> {
                     uploadAsLeader(store, upload);
@@ -176,7 +185,7 @@ public final class StateArchiver {
         StateVersion expected = polledVersion;
         var version = new StateVersion(committed.getPosition(), entryIndex, committed.getLogId());
         polledVersion = version;
-        var upload = new Upload(version, runtime.getCluster(), committed.getTokens(), committed.getLayoutVersion());
+        var upload = new Upload(version, runtime.getCluster(), committed);
         startTask(
                 store -> {
                     ArchiveHead head = rollbackCheck.readHead(store, ArchiveHead::readVersions);
@@ -241,7 +250,8 @@ public final class StateArchiver {
                 formatConfiguration(cluster),
                 upload.tokens,
                 creationBounds,
-                upload.loggedLayoutVersion);
+                upload.loggedLayoutVersion,
+                upload.adminTokenHashes);
     }
 
     /** The running configuration has this node's overrides, and the addresses as of its start. */

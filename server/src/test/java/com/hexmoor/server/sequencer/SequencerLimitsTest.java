@@ -12,6 +12,8 @@ import com.hexmoor.server.auth.Scope;
 import com.hexmoor.server.auth.TokenCommand;
 import com.hexmoor.server.auth.TokenTable;
 import com.hexmoor.server.config.ClusterConfig;
+import com.hexmoor.server.config.Role;
+import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.Node;
 import com.hexmoor.server.simulation.ScriptedNode;
 import com.hexmoor.server.simulation.SimulatedDisk;
@@ -91,26 +93,50 @@ class SequencerLimitsTest {
     @Test
     void earlierAdminTokenHashDoesNotRecreateItsEvictedToken() {
         var group = new SequencerGroup(1, Map.of());
-        group.reportDurable(SequencerGroup.USD, 2, 3);
-        group.scheduler.runFor(SECOND);
         String earlierHash = "e1".repeat(32);
+        evictConfiguredToken(group, earlierHash);
+
         restartWithAdminHash(group, earlierHash);
+
+        assertThat(group.gateways.getFirst().client.getTokenTable().findValidToken(earlierHash))
+                .isNull();
+    }
+
+    /** As after an upgrade, the table has more revoked admin tokens than it retains, and no list names the configured ones. */
+    @Test
+    void adminTokenHashFromBeforeTheListDoesNotRecreateItsEvictedToken() {
+        var group = new SequencerGroup(1, Map.of("archive_url", "file:/archive"));
+        TokenTable table = TokenTable.EMPTY;
+        for (int id = 1; id <= TokenTable.RETAINED_REVOCATION_COUNT + 10; id++) {
+            table = new TokenCommand.Create("%064x".formatted(id), "admin", TokenRole.ADMIN, Scope.UNRESTRICTED)
+                    .applyTo(table);
+            table = new TokenCommand.Revoke(id).applyTo(table);
+        }
+        String earlierHash = "%064x".formatted(2);
+        restoreSequencers(group, table, List.of());
         restartWithAdminHash(group, SequencerGroup.ADMIN_HASH);
         SequencerClient client = group.gateways.getFirst().client;
-        assertThat(client.getTokenTable().findValidToken(earlierHash).id()).isEqualTo(2);
-        for (long id = 2; client.getTokenTable().findByHash(earlierHash) != null; id++) {
-            var revocation = new TokenCommand.Revoke(id);
-            var creation = new TokenCommand.Create("hash" + id, "reader", TokenRole.READ, Scope.UNRESTRICTED);
-            group.runOnGateway(0, _ -> {
-                client.changeTokens(1, revocation, _ -> {});
-                client.changeTokens(1, creation, _ -> {});
-            });
-            group.waitUntil("the token exists", () -> client.getTokenTable().findByHash(creation.hash()) != null);
-        }
+        assertThat(client.getTokenTable().getRevocationCount()).isEqualTo(table.getRevocationCount());
+        assertThat(client.getTokenTable().findByHash(earlierHash)).isNull();
 
         restartWithAdminHash(group, earlierHash);
 
         assertThat(client.getTokenTable().findValidToken(earlierHash)).isNull();
+    }
+
+    @Test
+    void adminTokenHashFromBeforeARestoreDoesNotRecreateItsEvictedToken() {
+        var group = new SequencerGroup(1, Map.of("archive_url", "file:/archive"));
+        String earlierHash = "e1".repeat(32);
+        evictConfiguredToken(group, earlierHash);
+        group.scheduler.runFor(30 * SECOND);
+        ArchivedState archived = ArchivedState.read(group.cluster.getArchive());
+
+        restoreSequencers(group, archived.tokens(), archived.adminTokenHashes());
+        restartWithAdminHash(group, earlierHash);
+
+        assertThat(group.gateways.getFirst().client.getTokenTable().findValidToken(earlierHash))
+                .isNull();
     }
 
     @Test
@@ -200,6 +226,49 @@ class SequencerLimitsTest {
             TokenTable table = group.gateways.getFirst().client.getTokenTable();
             return table != null && table.getRevocationCount() == rotationCount;
         });
+    }
+
+    /** Makes earlierHash the admin_token_hash for one term, then revokes its token and as many others as evict it. */
+    private static void evictConfiguredToken(SequencerGroup group, String earlierHash) {
+        group.reportDurable(SequencerGroup.USD, 2, 3);
+        group.scheduler.runFor(SECOND);
+        restartWithAdminHash(group, earlierHash);
+        restartWithAdminHash(group, SequencerGroup.ADMIN_HASH);
+        SequencerClient client = group.gateways.getFirst().client;
+        assertThat(client.getTokenTable().findValidToken(earlierHash).id()).isEqualTo(2);
+        for (long id = 2; client.getTokenTable().findByHash(earlierHash) != null; id++) {
+            var revocation = new TokenCommand.Revoke(id);
+            var creation = new TokenCommand.Create("hash" + id, "reader", TokenRole.READ, Scope.UNRESTRICTED);
+            group.runOnGateway(0, _ -> {
+                client.changeTokens(1, revocation, _ -> {});
+                client.changeTokens(1, creation, _ -> {});
+            });
+            group.waitUntil("the token exists", () -> client.getTokenTable().findByHash(creation.hash()) != null);
+        }
+    }
+
+    /** Starts the sequencers on empty disks, from an archive that has only what restore writes for them. */
+    private static void restoreSequencers(SequencerGroup group, TokenTable tokens, List<String> adminTokenHashes) {
+        for (SimulatedMachine machine : group.cluster.getMachines()) {
+            ClusterConfig config = machine.getFileConfig();
+            if (machine.getConfig().role() == Role.RELAY) {
+                machine.crash();
+            } else if (machine.getConfig().role() == Role.SEQUENCER) {
+                machine.crash();
+                machine.setDisk(new SimulatedDisk(group.scheduler.getRandom()));
+                machine.setFileConfig(
+                        config.withSettings(config.settings().withOverrides(Map.of("restored_position", "2"))));
+            }
+        }
+        Archive archive = group.cluster.getArchive();
+        for (String directory : List.of("cluster/states/", "cluster/")) {
+            archive.list(directory, "", Integer.MAX_VALUE).forEach(name -> archive.delete(directory + name));
+        }
+        RestoredState.writeTokens(archive, tokens, adminTokenHashes, 0);
+        IntStream.range(0, 3).forEach(group::start);
+        group.scheduler.runFor(5 * SECOND);
+        group.reportDurable(SequencerGroup.USD, 2, 3);
+        group.waitUntilReady();
     }
 
     private static void restartWithAdminHash(SequencerGroup group, String hash) {

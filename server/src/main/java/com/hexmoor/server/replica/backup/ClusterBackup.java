@@ -248,7 +248,8 @@ public final class ClusterBackup {
         List<RestoreSource.LedgerExtent> inherited =
                 snapshots.stream().map(LedgerBackup.CopiedSnapshot::inherited).toList();
         new RestoreSource(sourceUrl, sourceId, position, inherited, false).write(target);
-        RestoredState.writeTokens(target, state.tokens().retainLedgers(ledgers.size()), timeMillis);
+        RestoredState.writeTokens(
+                target, state.tokens().retainLedgers(ledgers.size()), state.adminTokenHashes(), timeMillis);
         return timeMillis;
     }
 
