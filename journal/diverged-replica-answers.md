@@ -66,14 +66,48 @@ id or account and another has found it later, the gateway asks both again at tha
 
 **Tests.** `ComparedAnswersTest.differentHistoriesAreRefused`; `AnswerComparisonTest`.
 
-## What remains
+## Outcomes
+
+The gateway took the first zone's outcome. The roots also applied each other's FX outcomes on arrival, so a diverged replica in the fastest zone decided for every zone.
+
+**Fix.** The gateway needs the same outcome from two zones that each hear from their own replicas (`OutcomeVotes`). A root holds a shared outcome for 100 ms, so that a healthy zone reaches its own first. No message changes.
+With fewer than two such zones one outcome suffices, and the existing fetch after 250 ms ends the wait for a silent zone.
+
+The first version ignored the leaves' merges during a vote, which failed `LeafRelayTest.passingTransferIsAnsweredWithoutAnyRoot`. Merges are now joined for each zone.
+
+**Cost.** Every transfer has the latency of the second zone, and 24 more bytes on its gateway. While only two zones vote, a pause in one delays results by 250 ms or more, until the relays notice it. In a zone whose replica
+stalls, the other ledgers learn its FX outcomes up to 100 ms later.
+
+**Tests.** `ComparedAnswersTest.twoCorrectZonesOutvoteAnOutcomeThatArrivesFirst` and `disputedOutcomeWaitsForTheThirdReplica`.
+
+## Why it stays open
 
 A defect, or an error in other memory, can still give a state that is wrong and consistent with its checksums and its total: an altered opening balance, a leg on another account, a wrong bound or a lost id.
-More checksums would lower the probability. They cannot close the gap, because a value can change before its checksum is computed.
+More checksums would lower the probability. They cannot close the gap, because a value can change before its checksum is computed. Executing twice on one node repeats a defect, and reads the same altered history.
 
-Only a second copy can detect that, and waiting for one contradicts the promises. A balance read needs one live replica. A lone survivor finishes the sequenced transfers, because transfers that avoid its ledger can depend on those, and must keep committing.
-Take two runs in which only one replica is reachable: in one it is correct, and in the other it has diverged consistently. No other node holds the ledger's accounts, so none can tell
-the runs apart. The answer must be accepted in the first, so it is accepted in the second. Waiting for a second copy only while one is live would narrow the window without closing it,
-and would give every transfer the latency of the second zone. It is not built for outcomes.
+### A lone survivor: no fix is possible
 
-The expected failures are `ComparedAnswersTest.divergedReplicaGivesNoWrongOutcome` and `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
+The requirement is that when a ledger loses its majority, transfers that avoid it keep committing. Let T be a sequenced FX transfer that debits a USD account and credits an empty EUR account. Let U be a later
+transfer on EUR alone that spends this credit. Two USD replicas and the standby then fail before they execute T.
+
+1. U avoids USD, so it must get its outcome. In serial order it commits exactly if T does, so that outcome reveals T's.
+2. T's outcome depends on the USD balance. Only the survivor has it: other ledgers hold no USD accounts, and the log's start has been deleted.
+3. In run A the account has the funds, and the survivor is correct. In run B it lacks them, and the survivor has diverged to the accounts and history that it has in A. The earlier USD transfers that make the difference are in the deleted part of the log, and precede the relays' last restart.
+4. No running node has anything that contradicts the survivor in either run, so each acts alike in both. U must commit in A, so T and U commit in B, with an overdraft.
+
+Waiting for a second copy breaks the requirement in A, where nothing is wrong but two crashes. B has three faulty replicas of three. With the standby running, B has two copies that differ and nothing to decide between them.
+An archive is a further copy, but it is optional, may be down, and ends before the survivor's newest history. The argument holds for reads too, since a read needs only one live replica.
+
+The expected failure is `DivergedReplicaTest.survivorWithAConservedTotalCommitsNoOverdraft`.
+
+### A sibling that is down or behind: the vote fails
+
+With the third USD replica down, the vote withheld a disputed single-ledger outcome until that replica returned, but not an FX one. The third zone's relay took USD's reads from the diverged replica, so two EUR replicas
+stored the commit. They outvoted the correct EUR replica, which rebuilt, and the client's retry got `committed`. By reading, a zone whose replica is over 100 ms behind also borrows a publisher, and keeps its vote.
+
+A fix must compare before any other ledger stores an outcome, not only before the client sees it. Relays cannot compare reads, because correct replicas publish different ones: a bound, an exact margin or a chain, by what each has decided. A zone
+without its replica would need one evaluator for each remaining replica, and the [fetch of missing outcomes](../docs/recovery.md#missing-outcomes) would need two sources as well. That was not built. It is not impossible, but it too must give way to a lone survivor.
+
+The expected failure is `ComparedAnswersTest.disputedFxOutcomeWaitsForTheThirdReplica`.
+
+The position of a cut-off, the result of a looked-up retry, and the cursor of an empty statement page that two replicas end at different positions also come from one replica.

@@ -21,12 +21,14 @@ A replica that stayed open would have to undo half of a plan and the records tha
 
 ## Why it stays open
 
-Another ledger can store the wrong outcome. The [check of the total](diverged-replica-answers.md#the-total) prevents that only for an error that changes the total.
+Another ledger can store the wrong outcome. The [check of the total](diverged-replica-answers.md#the-total) prevents that for an error that changes the total. While both siblings keep up,
+only the diverged replica's [own zone](diverged-replica-answers.md#outcomes) stores it, and is outvoted.
 
 A ledger takes another's reads from one replica. It cannot require two, because a lone survivor or standby must finish the sequenced transfers
-([the argument](diverged-replica-answers.md#what-remains)). In the measured run every USD copy therefore stopped at that transfer, with its files intact, and the ledger stayed unavailable.
+([the argument](diverged-replica-answers.md#a-lone-survivor-no-fix-is-possible)). In the measured run every USD copy therefore stopped at that transfer, with its files intact, and the ledger stayed unavailable.
 
-Every continuation gives a further wrong answer, so none was built:
+Once the client has `committed` and the correct replicas have computed `insufficient_funds`, the promises contradict each other. The acknowledged outcome is final, the other ledger shows its legs, and the state must equal
+serial execution, which rejects the transfer. USD can only stop before the transfer, or pass it with or without its legs. Stopping is the one choice that the requirements allow, as a delay. Each way to pass it gives a further wrong answer:
 
 | Continuation | Breaks |
 |---|---|

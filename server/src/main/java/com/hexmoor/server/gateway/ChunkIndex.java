@@ -2,7 +2,7 @@ package com.hexmoor.server.gateway;
 
 import java.util.Arrays;
 
-/** What a chunk needs to apply the relays' short records: its entries by ledger, and the participants that passed. */
+/** What a chunk needs to apply the relays' committed ranges: its single-ledger entries by ledger. */
 final class ChunkIndex {
     private static final int NO_ENTRY = -1;
 
@@ -11,22 +11,22 @@ final class ChunkIndex {
     /** By ledger: the first entry on that ledger alone that may be unanswered. */
     private final int[] firstEntries;
 
-    /** By entry: for a single-ledger operation its ledger's next entry, and otherwise a bit for each passed participant. */
-    private final int[] entryStates;
+    /** By entry: the next entry on the same ledger alone. */
+    private final int[] nextEntries;
 
     ChunkIndex(TrackedChunk chunk) {
         this.chunk = chunk;
-        entryStates = new int[chunk.getEntryCount()];
+        nextEntries = new int[chunk.getEntryCount()];
         int highestLedger = 0;
-        for (int index = 0; index < entryStates.length; index++) {
+        for (int index = 0; index < nextEntries.length; index++) {
             highestLedger = Math.max(highestLedger, chunk.getLedger(index, 0));
         }
         firstEntries = new int[highestLedger + 1];
         Arrays.fill(firstEntries, NO_ENTRY);
-        for (int index = entryStates.length - 1; index >= 0; index--) {
+        for (int index = nextEntries.length - 1; index >= 0; index--) {
             int ledger = chunk.getLedger(index, 0);
             if (ledger == chunk.getLedger(index, 1)) {
-                entryStates[index] = firstEntries[ledger];
+                nextEntries[index] = firstEntries[ledger];
                 firstEntries[ledger] = index;
             }
         }
@@ -45,12 +45,6 @@ final class ChunkIndex {
 
     /** Returns the next entry of the same ledger, answered or not, or a negative number. */
     int findNextEntry(int index) {
-        return entryStates[index];
-    }
-
-    /** Adds a merge to a multi-ledger entry, and returns whether every participant has now passed. */
-    boolean addMerge(int index, int pendingParticipants) {
-        entryStates[index] |= ~pendingParticipants;
-        return ~entryStates[index] == 0;
+        return nextEntries[index];
     }
 }

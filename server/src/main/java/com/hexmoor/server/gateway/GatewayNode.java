@@ -64,7 +64,7 @@ public final class GatewayNode implements Node {
         admission = new AdmissionControl(runtime, settings, sequencer, relayViews, window);
         var ticks = new TickIntervals(runtime, settings, window);
         output = new ClientOutput(runtime, settings, timers, ticks);
-        tracker = new OutcomeTracker(runtime, settings, admission, output, new OutcomeFetcher(runtime, relayViews));
+        tracker = new OutcomeTracker(runtime, settings, admission, output, relayViews);
         tokenLease = new TokenLease(runtime, settings, sequencer);
         lookups = new RetryLookups(
                 runtime,
@@ -99,7 +99,7 @@ public final class GatewayNode implements Node {
             return;
         }
         switch (type) {
-            case MessageType.RESULTS -> events.handleResults(message);
+            case MessageType.RESULTS -> events.handleResults(getZone(link), message);
             case MessageType.HEALTH, MessageType.HEALTH_WITH_CREDITS -> {
                 RelayHealth health = RelayHealth.decode(type, message);
                 relayViews.onHealth(link, health);
@@ -114,7 +114,7 @@ public final class GatewayNode implements Node {
                 // Only replicas use the ledger and the send time.
                 message.readVarint();
                 message.readVarint();
-                tracker.onFetchedOutcomes(message, runtime.getNanoTime());
+                tracker.onFetchedOutcomes(getZone(link), message, runtime.getNanoTime());
             }
             default -> throw new MalformedDataException("a gateway does not handle message type=" + type);
         }
@@ -187,6 +187,10 @@ public final class GatewayNode implements Node {
         drainWork(runtime.getNanoTime() + DRAIN_TIMEOUT_NANOS, onStopped);
     }
 
+    private int getZone(Link link) {
+        return runtime.getCluster().nodes().get(link.getPeer()).zone();
+    }
+
     private void drainWork(long deadlineNanos, Runnable onStopped) {
         long nowNanos = runtime.getNanoTime();
         boolean isDrained = nowNanos >= deadlineNanos
@@ -206,8 +210,10 @@ public final class GatewayNode implements Node {
     /** Receives what the sequencer leader, the relays and the replicas report. */
     private final class Events implements SequencerClient.Listener, ResultStream.Handler {
         private long messageNanos;
+        private int messageZone;
 
-        void handleResults(ByteReader message) {
+        void handleResults(int zone, ByteReader message) {
+            messageZone = zone;
             messageNanos = runtime.getNanoTime();
             ResultStream.decode(message, this);
         }
@@ -234,17 +240,17 @@ public final class GatewayNode implements Node {
 
         @Override
         public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
-            tracker.onOutcome(position, outcome, originalPosition, originalTimeMillis, messageNanos);
+            tracker.onOutcome(messageZone, position, outcome, originalPosition, originalTimeMillis, messageNanos);
         }
 
         @Override
         public void onCommittedRange(int ledger, long firstPosition, long lastPosition) {
-            tracker.onCommittedRange(ledger, firstPosition, lastPosition, messageNanos);
+            tracker.onCommittedRange(messageZone, ledger, firstPosition, lastPosition, messageNanos);
         }
 
         @Override
         public void onMerged(long position, int pendingParticipants, long tightestRead) {
-            tracker.onMerged(position, pendingParticipants, messageNanos);
+            tracker.onMerged(messageZone, position, pendingParticipants, messageNanos);
         }
 
         @Override

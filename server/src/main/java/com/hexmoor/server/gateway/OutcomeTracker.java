@@ -16,11 +16,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every admitted operation exactly one result: the first outcome from any source, a timeout, or a refusal if its
- * chunk was never sent.
+ * Gives every admitted operation exactly one result: an outcome, a timeout, or a refusal if its chunk was never sent.
+ *
+ * <p>While two zones compute an operation's outcome from their own replicas, it needs two of them to agree. An outcome
+ * that had to be fetched from a replica suffices if no such zone contradicts it.
  */
 final class OutcomeTracker {
     private static final long SWEEP_INTERVAL_NANOS = 10_000_000;
+    private static final int REQUIRED_ZONE_COUNT = 2;
     private static final int MAX_FETCH_BACKOFF_SHIFT = 2;
 
     private final NodeRuntime runtime;
@@ -28,6 +31,7 @@ final class OutcomeTracker {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final OutcomeFetcher fetcher;
+    private final RelayViews relayViews;
     private final Histogram latencies;
     private final Histogram sequencingDurations;
     private final Histogram outcomeDurations;
@@ -49,12 +53,13 @@ final class OutcomeTracker {
             GatewaySettings settings,
             AdmissionControl admission,
             ClientOutput output,
-            OutcomeFetcher fetcher) {
+            RelayViews relayViews) {
         this.runtime = runtime;
         this.settings = settings;
         this.admission = admission;
         this.output = output;
-        this.fetcher = fetcher;
+        this.relayViews = relayViews;
+        fetcher = new OutcomeFetcher(runtime, relayViews);
         latencies = new Histogram(
                 runtime,
                 "hexmoor_gateway_latency_seconds",
@@ -96,7 +101,7 @@ final class OutcomeTracker {
      * Handles a replica's reply to a fetch, which names only positions. If every sequencer lost the end of the log, the
      * replica has other operations at those positions; their batch time tells them apart.
      */
-    void onFetchedOutcomes(ByteReader results, long nowNanos) {
+    void onFetchedOutcomes(int zone, ByteReader results, long nowNanos) {
         ResultStream.decode(results, new ResultStream.Handler() {
             private long batchTimeMillis = -1;
 
@@ -108,26 +113,30 @@ final class OutcomeTracker {
             @Override
             public void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis) {
                 TrackedChunk chunk = findPlacedChunk(position);
-                if (chunk != null && chunk.timeMillis == batchTimeMillis) {
-                    OutcomeTracker.this.onOutcome(position, outcome, originalPosition, originalTimeMillis, nowNanos);
+                int index = chunk == null || chunk.timeMillis != batchTimeMillis ? -1 : chunk.findEntry(position);
+                if (chunk != null
+                        && index >= 0
+                        && (addVote(chunk, index, zone, outcome) || isUncontradicted(chunk, index, outcome))) {
+                    completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
                 }
             }
         });
     }
 
-    void onOutcome(long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
+    void onOutcome(
+            int zone, long position, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(position);
         if (chunk == null) {
             return;
         }
         int index = chunk.findEntry(position);
-        if (index >= 0) {
+        if (index >= 0 && addVote(chunk, index, zone, outcome)) {
             completeEntry(chunk, index, outcome, originalPosition, originalTimeMillis, nowNanos);
         }
     }
 
-    /** Commits the operations on ledger alone in a range of positions, which lies in one chunk. */
-    void onCommittedRange(int ledger, long firstPosition, long lastPosition, long nowNanos) {
+    /** Handles the commits of the operations on ledger alone in a range of positions, which lies in one chunk. */
+    void onCommittedRange(int zone, int ledger, long firstPosition, long lastPosition, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(firstPosition);
         if (chunk == null || chunk.isAnswered()) {
             return;
@@ -136,19 +145,51 @@ final class OutcomeTracker {
         for (int index = entries.findFirstEntry(ledger);
                 index >= 0 && chunk.getPosition(index) <= lastPosition;
                 index = entries.findNextEntry(index)) {
-            if (chunk.getPosition(index) >= firstPosition && chunk.getSubmission(index) != null) {
+            if (chunk.getPosition(index) >= firstPosition
+                    && chunk.getSubmission(index) != null
+                    && addVote(chunk, index, zone, Outcome.COMMITTED)) {
                 completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
             }
         }
     }
 
-    /** Commits the operation at position once each of its participants has passed on some relay, in any zone. */
-    void onMerged(long position, int pendingParticipants, long nowNanos) {
+    /** A zone votes for a commit once each participant has passed on one of its relays. Without a vote, any zones' relays suffice. */
+    void onMerged(int zone, long position, int pendingParticipants, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(position);
         int index = chunk == null ? -1 : chunk.findEntry(position);
-        if (chunk != null && index >= 0 && chunk.getIndex().addMerge(index, pendingParticipants)) {
+        if (chunk == null || index < 0) {
+            return;
+        }
+        OutcomeVotes votes = chunk.getVotes();
+        boolean isCommitted = votes.addMerge(index, zone, pendingParticipants)
+                ? addVote(chunk, index, zone, Outcome.COMMITTED)
+                : votes.haveAllPassed(index) && Integer.bitCount(getVotingZones(chunk, index)) < REQUIRED_ZONE_COUNT;
+        if (isCommitted) {
             completeEntry(chunk, index, Outcome.COMMITTED, 0, 0, nowNanos);
         }
+    }
+
+    /** Returns whether outcome now has enough votes. */
+    private boolean addVote(TrackedChunk chunk, int index, int zone, int outcome) {
+        int votingZones = getVotingZones(chunk, index);
+        OutcomeVotes votes = chunk.getVotes();
+        votes.setOutcome(index, zone, outcome);
+        return Integer.bitCount(votingZones) < REQUIRED_ZONE_COUNT
+                || Integer.bitCount(votingZones & votes.findZones(index, outcome)) >= REQUIRED_ZONE_COUNT;
+    }
+
+    private boolean isUncontradicted(TrackedChunk chunk, int index, int outcome) {
+        OutcomeVotes votes = chunk.getVotes();
+        int compatibleZones = votes.findZones(index, outcome) | votes.findZones(index, Outcome.UNDECIDED);
+        return (getVotingZones(chunk, index) & ~compatibleZones) == 0;
+    }
+
+    private int getVotingZones(TrackedChunk chunk, int index) {
+        int zones = -1;
+        for (int ledgerRank = 0; ledgerRank < TrackedChunk.MAX_LEDGERS; ledgerRank++) {
+            zones &= relayViews.getVotingZones(chunk.getLedger(index, ledgerRank));
+        }
+        return zones;
     }
 
     private void completeEntry(

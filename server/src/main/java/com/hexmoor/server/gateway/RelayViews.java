@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Subscribes to every relay, and merges their health reports into the most favourable view of each ledger. */
@@ -61,9 +62,10 @@ final class RelayViews {
     /** By zone and then by ledger: the relay that the configuration routes it to. */
     private final List<List<Relay>> assignedRelays = new ArrayList<>();
 
-    // By ledger: the fresh reports, and their merge.
+    // By ledger: the fresh reports, their merge, and the result of getVotingZones.
     private final List<List<Report>> reports = new ArrayList<>();
     private final List<ClusterHealth.Ledger> ledgers = new ArrayList<>();
+    private final IntArrayList votingZones = new IntArrayList();
 
     private final BitSet changedLedgers = new BitSet();
     private long lastReportNanos;
@@ -104,6 +106,7 @@ final class RelayViews {
                     cluster.findReplicas(ledger).stream().map(NodeConfig::index).toList();
             ledgers.add(new ClusterHealth.Ledger(true, 0, false, List.of(), replicas));
             reports.add(new ArrayList<>());
+            votingZones.addInt(0);
         }
     }
 
@@ -147,6 +150,11 @@ final class RelayViews {
     /** Returns the merged view of ledger. Its lag includes the time by which the reporting relay trails the leader. */
     ClusterHealth.Ledger getLedger(int ledger) {
         return ledgers.get(ledger);
+    }
+
+    /** Returns a bit for each zone whose relay hears from its own replica of ledger, and so computes outcomes independently. */
+    int getVotingZones(int ledger) {
+        return votingZones.getInt(ledger);
     }
 
     /** Passes consumer each ledger whose view has changed since the last call. */
@@ -233,7 +241,25 @@ final class RelayViews {
             ledgerReports.add(index, report);
         }
         ledgers.set(ledger, mergeReports(ledgerReports));
+        votingZones.setInt(ledger, findVotingZones(ledgerReports));
         changedLedgers.set(ledger);
+    }
+
+    private int findVotingZones(List<Report> freshReports) {
+        List<NodeConfig> nodes = runtime.getCluster().nodes();
+        int zones = 0;
+        for (Report report : freshReports) {
+            int zone = report.relay.config.zone();
+            for (int node : report.view.liveNodes()) {
+                // A relay can know of an added node before this gateway does.
+                if (node < nodes.size()
+                        && nodes.get(node).role() == Role.LEDGER
+                        && nodes.get(node).zone() == zone) {
+                    zones |= 1 << zone;
+                }
+            }
+        }
+        return zones;
     }
 
     private static ClusterHealth.Ledger mergeReports(List<Report> freshReports) {

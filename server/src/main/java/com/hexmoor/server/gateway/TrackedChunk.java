@@ -49,6 +49,7 @@ final class TrackedChunk {
 
     private int unansweredCount;
     private @Nullable ChunkIndex chunkIndex;
+    private @Nullable OutcomeVotes votes;
 
     private TrackedChunk(long sequenceNumber, @Nullable Submission[] submissions, long[] details, long deadlineNanos) {
         this.sequenceNumber = sequenceNumber;
@@ -89,6 +90,14 @@ final class TrackedChunk {
             chunkIndex = new ChunkIndex(this);
         }
         return chunkIndex;
+    }
+
+    /** The chunk must be placed, because its entries may change until then. */
+    OutcomeVotes getVotes() {
+        if (votes == null) {
+            votes = new OutcomeVotes(details.length);
+        }
+        return votes;
     }
 
     int getItemIndex(int index) {
@@ -132,17 +141,20 @@ final class TrackedChunk {
         @Nullable Submission[] keptSubmissions = new Submission[unansweredCount];
         var keptDetails = new long[unansweredCount];
         var keptOffsets = new int[unansweredCount];
+        var keptVotes = new OutcomeVotes(unansweredCount);
         int keptCount = 0;
         for (int index = 0; index < details.length; index++) {
             if (submissions[index] != null) {
                 keptSubmissions[keptCount] = submissions[index];
                 keptDetails[keptCount] = details[index];
+                getVotes().copyEntry(index, keptVotes, keptCount);
                 keptOffsets[keptCount++] = getOffset(index);
             }
         }
         submissions = keptSubmissions;
         details = keptDetails;
         offsets = keptOffsets;
+        votes = keptVotes;
         chunkIndex = null;
     }
 

@@ -15,7 +15,7 @@ final class PublicationQueue {
 
     private final ArrayDeque<Held> entries = new ArrayDeque<>(2);
     private long byteCount;
-    /** The number of entries added since the last {@link #applyThrough}, which still refer to their whole messages. */
+    /** The number of entries added since the last {@link #copyNewEntries}, which still refer to their whole messages. */
     private int uncopiedCount;
 
     boolean isEmpty() {
@@ -37,6 +37,10 @@ final class PublicationQueue {
         while (!entries.isEmpty() && entries.element().publication.position() <= position) {
             consumer.accept(removeOldest());
         }
+        copyNewEntries();
+    }
+
+    private void copyNewEntries() {
         for (Iterator<Held> newest = entries.descendingIterator();
                 uncopiedCount > 0 && newest.hasNext();
                 uncopiedCount--) {
@@ -46,6 +50,15 @@ final class PublicationQueue {
             results.wrap(copy, 0, copy.length);
         }
         uncopiedCount = 0;
+    }
+
+    /** Applies the publications that are at least ageNanos old, and returns when the next one will be. */
+    long applyOlderThan(long ageNanos, long nowNanos, Consumer<Publication> consumer) {
+        while (!entries.isEmpty() && nowNanos - entries.element().receivedNanos >= ageNanos) {
+            consumer.accept(removeOldest());
+        }
+        copyNewEntries();
+        return entries.isEmpty() ? Long.MAX_VALUE : entries.element().receivedNanos + ageNanos;
     }
 
     /** Drops the oldest publications until at most maxBytes remain. */

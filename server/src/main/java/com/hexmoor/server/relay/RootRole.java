@@ -18,11 +18,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Connects a root's evaluator to its leaves, and to the other zones' roots. The roots share multi-ledger outcomes, so that
- * a zone that lacks a replica's reads need not wait.
+ * a zone that lacks a replica's reads need not wait long.
  */
 final class RootRole implements TreeRole {
     /** A healthy zone needs no shared outcome, so they go in few messages. */
     private static final long SHARING_INTERVAL_NANOS = 8_000_000;
+
+    /** How long a zone has to reach its own outcome, which gateways compare with the others', before it takes a shared one. */
+    private static final long SHARED_OUTCOME_DELAY_NANOS = 100_000_000;
 
     private static final class Leaf {
         final Link link;
@@ -46,6 +49,10 @@ final class RootRole implements TreeRole {
     /** By the node index of another root. */
     private final Map<Integer, PublicationQueue> sharedOutcomes = new TreeMap<>();
 
+    /** The shared outcomes whose positions this relay has reached. */
+    private final PublicationQueue delayedOutcomes = new PublicationQueue();
+
+    private long nextDelayedOutcomeNanos = Long.MAX_VALUE;
     private long nextSharingNanos;
     private long nextLeafTickNanos;
     private long nextHeartbeatNanos;
@@ -91,7 +98,8 @@ final class RootRole implements TreeRole {
 
     @Override
     public void applyHeldResults(long headPosition) {
-        long maxHeldBytes = limits.heldBytes() / (leaves.size() + sharedOutcomes.size());
+        long maxHeldBytes = limits.heldBytes() / (leaves.size() + sharedOutcomes.size() + 1);
+        long nowNanos = runtime.getNanoTime();
         for (int index = leaves.size() - 1; index >= 0; index--) {
             Leaf leaf = leaves.get(index);
             leaf.held.applyThrough(headPosition, publication -> applyLeafPublication(leaf, publication));
@@ -103,9 +111,14 @@ final class RootRole implements TreeRole {
             }
         }
         for (PublicationQueue queue : sharedOutcomes.values()) {
-            queue.applyThrough(headPosition, publication -> evaluator.applySharedOutcomes(publication.results()));
+            queue.applyThrough(headPosition, publication -> delayedOutcomes.add(publication, nowNanos));
             queue.trimTo(maxHeldBytes);
         }
+        nextDelayedOutcomeNanos = delayedOutcomes.applyOlderThan(
+                SHARED_OUTCOME_DELAY_NANOS,
+                nowNanos,
+                publication -> evaluator.applySharedOutcomes(publication.results()));
+        delayedOutcomes.trimTo(maxHeldBytes);
     }
 
     @Override
@@ -138,7 +151,9 @@ final class RootRole implements TreeRole {
 
     @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
-        return Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
+        long deadlineNanos = Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
+        // A relay that has stopped following the log applies nothing, so a past deadline would make it spin.
+        return nextDelayedOutcomeNanos > nowNanos ? Math.min(deadlineNanos, nextDelayedOutcomeNanos) : deadlineNanos;
     }
 
     @Override

@@ -7,24 +7,42 @@ import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
+import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
+import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads of USD while its third replica is down or its siblings are slow, so that no vote on hashes precedes them. */
+/** Reads and transfers on USD while its third replica is down or its siblings are slow, so that no vote on hashes precedes them. */
 class ComparedAnswersTest {
     private static final String PROMISE = "a balance equals serial execution";
     private static final String OUTCOME_PROMISE = "an overdraft is rejected";
     private static final long OVERDRAFT_ID = 9_000_001;
+    private static final long PAYER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+    private static final long PAYEE = AccountUniverse.FUNDED_ACCOUNTS.getLast();
+
+    /** Only a replica with the altered account table has these funds. */
+    private static final long OVERDRAFT_AMOUNT = Divergence.OPENING_BALANCE + 1;
+
+    private static final Transfer OVERDRAFT =
+            Transfer.of(TransferId.of(OVERDRAFT_ID), "USD", Divergence.ACCOUNT, PAYEE, OVERDRAFT_AMOUNT);
+    private static final Transfer FX_OVERDRAFT = Transfer.of(
+            TransferId.of(OVERDRAFT_ID),
+            new Leg("USD", Divergence.ACCOUNT, -OVERDRAFT_AMOUNT),
+            new Leg("USD", PAYEE, OVERDRAFT_AMOUNT),
+            new Leg("EUR", PAYER, -1),
+            new Leg("EUR", PAYEE, 1));
     private static final Request PAGE = new Request.ListAccounts(Request.LATEST, 0, 0, 100, "");
     private static final Request BALANCE =
             new Request.ReadBalances(Request.LATEST, List.of(new Request.AccountKey(0, Divergence.ACCOUNT)));
@@ -98,17 +116,42 @@ class ComparedAnswersTest {
         requireCorrectBalance();
     }
 
-    @Test
-    @ExpectedFailure(OUTCOME_PROMISE)
-    void divergedReplicaGivesNoWrongOutcome() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoCorrectZonesOutvoteAnOutcomeThatArrivesFirst(boolean isFx) {
         startThirdReplica();
         openAccount();
         delayCorrectReplicas();
         alterAccountTable();
-        submitOverdraft();
-        assertThat(cluster.started.workload.getCalls().getLast().getLastResult().isCommitted())
-                .as(OUTCOME_PROMISE)
-                .isFalse();
+        Call call = submitOperation(isFx ? FX_OVERDRAFT : OVERDRAFT);
+        cluster.started.requireFinished(SECOND);
+        assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        cluster.runFor(30);
+        assertThat(cluster.context.findMachines(node -> !node.ledgers().isEmpty()))
+                .allMatch(machine -> machine.getStatus().ready());
+        cluster.auditCluster();
+    }
+
+    @Test
+    void disputedOutcomeWaitsForTheThirdReplica() {
+        requireRejectionAfterDispute(OVERDRAFT);
+    }
+
+    @Test
+    @ExpectedFailure(OUTCOME_PROMISE)
+    void disputedFxOutcomeWaitsForTheThirdReplica() {
+        requireRejectionAfterDispute(FX_OVERDRAFT);
+    }
+
+    private void requireRejectionAfterDispute(Transfer overdraft) {
+        openAccount();
+        delayCorrectReplicas();
+        alterAccountTable();
+        Call call = submitOperation(overdraft);
+        cluster.runFor(5);
+        startThirdReplica();
+        cluster.started.requireFinished(60 * SECOND);
+        assertThat(call.getLastResult().code()).as(OUTCOME_PROMISE).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
     }
 
     @ParameterizedTest
@@ -116,7 +159,8 @@ class ComparedAnswersTest {
     void differentHistoriesAreRefused(Request request) {
         openAccount();
         alterAccountTable();
-        submitOverdraft();
+        submitOperation(OVERDRAFT);
+        cluster.runFor(1);
         assertThat(sendRequest(request))
                 .isInstanceOf(Reply.Failure.class)
                 .asString()
@@ -127,7 +171,7 @@ class ComparedAnswersTest {
     @MethodSource("listHistoryRequests")
     void pausedSiblingDoesNotFailAHistoryRequest(Request request) {
         openAccount();
-        submitOverdraft();
+        executeOperation(OVERDRAFT);
         sibling.pause();
         assertThat(sendRequest(request)).isNotInstanceOf(Reply.Failure.class);
     }
@@ -137,13 +181,6 @@ class ComparedAnswersTest {
                 new Request.LookupTransfer(Request.LATEST, 0, 0, OVERDRAFT_ID, ""),
                 new Request.ReadStatement(Request.LATEST, 0, Divergence.ACCOUNT, 0, Long.MAX_VALUE, "", 100),
                 new Request.ReadLog(1, 1000));
-    }
-
-    /** Only a replica with the altered account table commits it. */
-    private void submitOverdraft() {
-        long payee = AccountUniverse.FUNDED_ACCOUNTS.getLast();
-        executeOperation(Transfer.of(
-                TransferId.of(OVERDRAFT_ID), "USD", Divergence.ACCOUNT, payee, Divergence.OPENING_BALANCE + 1));
     }
 
     private void requireCorrectBalance() {
@@ -175,17 +212,22 @@ class ComparedAnswersTest {
     }
 
     private void executeOperation(LedgerOperation operation) {
-        Workload workload = cluster.started.workload;
-        workload.submitOperations(workload.getAdmin(), List.of(operation));
+        submitOperation(operation);
         cluster.started.requireFinished(SECOND);
         cluster.runFor(1);
+    }
+
+    private Call submitOperation(LedgerOperation operation) {
+        Workload workload = cluster.started.workload;
+        return workload.submitOperations(workload.getAdmin(), List.of(operation))
+                .getFirst();
     }
 
     /** Moves an amount between two accounts of the first replica. Its history stays equal to the relays' input. */
     private void alterAccountTable() {
         AccountTable table = DivergedReplicaTest.getAccountTable(cluster.replicas.getFirst());
         table.addToBalance(table.find(Divergence.ACCOUNT), 1);
-        table.addToBalance(table.find(AccountUniverse.FUNDED_ACCOUNTS.getFirst()), -1);
+        table.addToBalance(table.find(PAYER), -1);
     }
 
     private void alterOpening() {
