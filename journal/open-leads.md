@@ -19,13 +19,10 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `log export --follow` | It retries a wrong CA or host name without end. |
 | `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
-| `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes may keep heap charges from being released. |
 | Verification of version 2 id runs | A replica is ready before the rewrite is checkpointed, so a restart in between repeats it. After a restore, it may read the old archive before the replica is ready. |
 | Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
-| `MoveAdmission` | One ledger that cannot open may block moves of others to its node. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
 | A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
-| `LedgerMonitor.describeLoad` | A nearly full copy that has stopped may still limit openings. |
 
 ## Not tried on real processes
 

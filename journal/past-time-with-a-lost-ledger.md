@@ -20,7 +20,16 @@ five times around its last operations gave their exact positions.
 ## Why it stays open
 
 If the operation after the live ledgers' answer names only lost ledgers, and the sequencers have dropped its batch, no running node knows its time. Two
-runs that differ only in that time have different answers, so the read fails. The archive may have the record, but gateways do not read histories. The state of the
-ledgers that are read is the same under both answers, so a request that names them could succeed. That is a new request, which gives one time several positions, and was not built.
+runs that differ only in that time have different answers, so the read fails.
+
+No rule on today's data can answer without giving up a safety promise:
+
+- The lower answer breaks "a cut-off is final" in the run where that operation is before the time. The position is public and names no ledger, so a client that later reads the lost ledger there misses it.
+- The higher answer shows an operation after the time in the other run.
+- A request that names its ledgers would get their right state, but at a position that is not the cut-off, so one time would have several positions.
+
+Only another copy of the lost ledger's times helps. Every time in a run of its operations needs its own answer, so that copy needs an entry for each batch, forever: in every other ledger's
+history, or on the sequencers, whose disks are bounded today. That is a new durable format, and would not cover the history that exists. The archive has such a copy of older operations, but it is optional, and gateways do not
+read histories. Neither was built.
 
 `LostLedgerCutoffTest.droppedTimeNextToAnOperationOfTheLostLedgerIsResolved` is expected to fail.

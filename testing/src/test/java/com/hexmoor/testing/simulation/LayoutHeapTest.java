@@ -81,6 +81,27 @@ class LayoutHeapTest {
     }
 
     @Test
+    void ledgerWithDamagedFilesAndNoSiblingBlocksNoMoveToItsNode() {
+        cluster.context.getScheduler().runFor(60 * SECOND);
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
+        target.getDisk().listPaths().stream()
+                .filter(path -> path.startsWith("ledgers/EUR/history"))
+                .toList()
+                .forEach(target.getDisk()::loseFile);
+        operator.changeLayout(
+                layout -> LayoutChanges.moveReplica(layout, "USD", "ledger-usd-0", "ledger-eur-0"), () -> {});
+        cluster.context.getScheduler().runFor(3 * SECOND);
+
+        target.start(NodeFactory::createNode);
+        cluster.context.getScheduler().runFor(30 * SECOND);
+
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("replica_rebuilding"));
+        assertThat(target.getStatus().replicas()).hasSize(2);
+        assertThat(target.getStatus().problems()).noneMatch(problem -> problem.startsWith("USD"));
+    }
+
+    @Test
     void targetReportsThatNoSiblingAnswers() {
         cluster.context.findMachines(node -> node.ledgers().contains(0)).forEach(SimulatedMachine::crash);
         operator.changeLayout(

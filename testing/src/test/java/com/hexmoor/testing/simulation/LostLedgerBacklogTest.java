@@ -176,6 +176,21 @@ class LostLedgerBacklogTest {
         requireUsdPositions();
     }
 
+    /** Gateways charge the waiting transfers until the credit's position passes them, which the stopped voter's never does. */
+    @Test
+    void stoppedVoterWithTheSmallestCreditKeepsNoCharges() {
+        enlargeHeaps(List.of("ledger-usd-0", "ledger-usd-1"));
+        SimulatedMachine stopped = cluster.getMachine("ledger-usd-2");
+        stopped.getDisk().setCapacityBytes(stopped.getDisk().getUsedBytes() + (1 << 20));
+        scheduler.runFor(5 * SECOND);
+        long stoppedPosition = stopped.getStatus().position();
+
+        submitDependentBurst();
+
+        assertThat(stopped.getStatus().position()).isEqualTo(stoppedPosition);
+        assertThat(countWaitingOnUsd()).isEqualTo(130 + 130 * PAYEE_COUNT);
+    }
+
     @Test
     void burstOfDependentDebitsFitsEqualHeaps() {
         checkPositionsAfterBurst(List.of());

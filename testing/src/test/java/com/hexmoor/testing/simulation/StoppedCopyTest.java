@@ -15,11 +15,30 @@ import org.junit.jupiter.api.Test;
 
 class StoppedCopyTest {
     private final StartedCluster cluster = new StartedCluster(Map.of());
+    private final SimulatedMachine stopped = cluster.getMachine("ledger-usd-1");
 
     /** The stopped replica has the smallest heap of USD, and EUR's nodes each have room for about 8,200 accounts. */
     @Test
     void copyThatReportsButDoesNotExecuteStopsNoOpenings() {
-        SimulatedMachine stopped = cluster.getMachine("ledger-usd-1");
+        enlargeSiblings();
+        fillDisk();
+        requireOpenings("EUR", 5_000_000, 7, 1000);
+    }
+
+    /** The stopped replica has room for fewer accounts than one batch, and would refuse the rest if it ran. */
+    @Test
+    void nearlyFullCopyThatHasStoppedRefusesNoOpenings() {
+        enlargeSiblings();
+        for (long firstAccount = 6_000_000;
+                stopped.getRunningProcess().sumMetric("hexmoor_account_heap_ratio") < 0.98;
+                firstAccount += 50) {
+            requireOpenings("USD", firstAccount, 1, 50);
+        }
+        fillDisk();
+        requireOpenings("USD", 5_000_000, 3, 300);
+    }
+
+    private void enlargeSiblings() {
         for (String nodeId : List.of("ledger-usd-0", "ledger-usd-2")) {
             SimulatedMachine sibling = cluster.getMachine(nodeId);
             sibling.crash();
@@ -27,14 +46,21 @@ class StoppedCopyTest {
             sibling.start(NodeFactory::createNode);
         }
         cluster.context.getScheduler().runFor(10 * SECOND);
+    }
+
+    private void fillDisk() {
         stopped.getDisk().setCapacityBytes(stopped.getDisk().getUsedBytes() + (1 << 20));
         cluster.context.getScheduler().runFor(5 * SECOND);
+    }
 
-        for (long firstAccount = 5_000_000; firstAccount < 5_007_000; firstAccount += 1000) {
+    private void requireOpenings(String ledger, long startAccount, long batchCount, int batchSize) {
+        for (long firstAccount = startAccount;
+                firstAccount < startAccount + batchCount * batchSize;
+                firstAccount += batchSize) {
             cluster.workload.submitOperations(
                     cluster.workload.getAdmin(),
-                    LongStream.range(firstAccount, firstAccount + 1000)
-                            .<LedgerOperation>mapToObj(account -> new AccountOpening("EUR", account, 0, 0))
+                    LongStream.range(firstAccount, firstAccount + batchSize)
+                            .<LedgerOperation>mapToObj(account -> new AccountOpening(ledger, account, 0, 0))
                             .toList());
             cluster.requireFinished(10 * SECOND);
             cluster.context.getScheduler().runFor(200 * MILLISECOND);
