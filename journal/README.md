@@ -160,6 +160,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [final-retry-deadline](final-retry-deadline.md) | Retries from the archive can miss the audit's deadline (open) |
 | [finished-move-state](finished-move-state.md) | A finished move left a wrong status and the source's files |
 | [fixed-settings](fixed-settings.md) | Empty nodes and `restore` accepted settings that cannot change |
+| [follow-retried-a-rejected-certificate](follow-retried-a-rejected-certificate.md) | `log export --follow` retried a rejected certificate without end |
 | [full-log-index](full-log-index.md) | A full log index stopped every ledger |
 | [gateway-drain](gateway-drain.md) | SIGTERM cut off a gateway's responses |
 | [heap-credit-on-an-idle-cluster](heap-credit-on-an-idle-cluster.md) | Heap credits made an idle cluster refuse part of a request |

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Carries frames to gateways: over TLS, or inside a gateway's process. All calls are on the client's executor. */
 public interface GatewayTransport {
+    /** Starts the reason for a connection whose certificate fails verification, which no retry can change. */
+    String CERTIFICATE_REJECTED = "the certificate was rejected: ";
+
     /** Returns a name for each gateway, for error messages. */
     List<String> getGatewayNames();
 

@@ -22,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,10 +124,13 @@ final class TlsTransport implements GatewayTransport {
 
     private static String describeError(Throwable error) {
         Throwable cause = error;
+        boolean isCertificateError = false;
         while (cause.getCause() != null) {
             cause = cause.getCause();
+            isCertificateError |= cause instanceof CertificateException;
         }
-        return cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage();
+        return (isCertificateError ? CERTIFICATE_REJECTED : "")
+                + (cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage());
     }
 
     /** Collects the frames between two flushes in one buffer, because each write through the pipeline is costly. */

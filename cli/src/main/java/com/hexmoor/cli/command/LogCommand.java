@@ -2,6 +2,7 @@ package com.hexmoor.cli.command;
 
 import com.hexmoor.client.ClientConfig;
 import com.hexmoor.client.ClientOptions;
+import com.hexmoor.client.GatewayTransport;
 import com.hexmoor.client.HexmoorClient;
 import com.hexmoor.client.LogReader;
 import com.hexmoor.protocol.json.JsonOutput;
@@ -101,7 +102,9 @@ public final class LogCommand {
 
         /** Throws e unless the command waits for its cause to end. */
         private void reportOutage(HexmoorException e) {
-            if (!isFollowing || !e.getCode().isRetryable()) {
+            if (!isFollowing
+                    || !e.getCode().isRetryable()
+                    || e.getMessage().contains(GatewayTransport.CERTIFICATE_REJECTED)) {
                 throw e;
             }
             getDiagnostics().println("waiting for the published order: " + e.getMessage());

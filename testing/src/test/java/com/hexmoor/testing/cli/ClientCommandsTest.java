@@ -274,6 +274,17 @@ class ClientCommandsTest {
     }
 
     @Test
+    @Timeout(60)
+    void followerFailsOnAnUntrustedCertificate() throws IOException {
+        Files.writeString(
+                directory.resolve("client.toml"),
+                "endpoints = ['%s']\ntoken = 'token'\n"
+                        .formatted(loadClientFile().endpoints().getFirst()));
+
+        CommandRun.runCommand(directory, "log", "export", "--follow").assertFailure("the certificate was rejected");
+    }
+
+    @Test
     void lostOutputFailsTheCommand() throws IOException {
         var output = new PrintWriter(new StringWriter());
         output.close();
