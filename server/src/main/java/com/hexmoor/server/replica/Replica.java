@@ -317,11 +317,12 @@ final class Replica implements ReplicaView {
         if (syncing || position == durablePosition) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextSyncNanos) {
+        if (nowNanos < nextSyncNanos && !input.isSyncDue()) {
             return nextSyncNanos;
         }
         syncing = true;
         nextSyncNanos = nowNanos + SYNC_INTERVAL_NANOS;
+        input.onSyncStarted();
         engine.markCursor();
         history.sync(() -> {
             syncing = false;

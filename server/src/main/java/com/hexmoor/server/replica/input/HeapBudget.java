@@ -171,6 +171,11 @@ public final class HeapBudget {
             return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
         }
 
+        /** Returns the heap for the operations whose outcomes a crash would forget. */
+        long getMaxUnsyncedGraphBytes() {
+            return (long) (maxGraphBytes * fraction / 2);
+        }
+
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */
         boolean checkGraphFull(long newGraphBytes) {
             graphBytes = newGraphBytes;

@@ -44,6 +44,9 @@ public final class InputRunner {
     /** Without progress for this long, a replica may be stalling, so it offers no credit beyond its free heap until that is known. */
     private static final long SUSPECTED_STALL_NANOS = 25_000_000;
 
+    /** The heap that a byte of input takes if its operation waits: about 1,300 bytes for a leg of 10. */
+    private static final int WAITING_BYTES_PER_INPUT_BYTE = 128;
+
     private final LedgerEngine engine;
     private final Inbox inbox;
     private final History history;
@@ -63,6 +66,9 @@ public final class InputRunner {
     private boolean isReplayingOwnHistory = true;
     /** The input executed since the last {@link #doWork}. */
     private int turnBytes;
+
+    /** The input executed since the last sync of the history started. */
+    private long unsyncedBytes;
 
     private long decidedPosition;
     private long lastProgressNanos;
@@ -139,8 +145,21 @@ public final class InputRunner {
         }
         memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
         isStallSuspected = !memory.isStalled() && nowNanos - lastProgressNanos >= SUSPECTED_STALL_NANOS;
+        unsyncedBytes += turnBytes;
         turnBytes = 0;
         return deadline;
+    }
+
+    /**
+     * Returns whether the history needs a sync before its interval ends. A crash forgets the unsynced outcomes, and no
+     * credit covers their operations if they then wait for a lost ledger.
+     */
+    public boolean isSyncDue() {
+        return unsyncedBytes * WAITING_BYTES_PER_INPUT_BYTE > memory.getMaxUnsyncedGraphBytes();
+    }
+
+    public void onSyncStarted() {
+        unsyncedBytes = 0;
     }
 
     public ReplicaReport createReport(boolean available) {
