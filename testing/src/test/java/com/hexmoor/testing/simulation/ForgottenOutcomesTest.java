@@ -50,7 +50,8 @@ class ForgottenOutcomesTest {
                 .<LedgerOperation>mapToObj(index -> new AccountOpening("USD", FIRST_CUSTOMER + index, 0, 0))
                 .toList());
         scheduler.runFor(5 * SECOND);
-        List<SimulatedMachine> copies = cluster.context.findMachines(node -> node.ledgers().contains(0));
+        List<SimulatedMachine> copies =
+                cluster.context.findMachines(node -> node.ledgers().contains(0));
         long normalDelayNanos = copies.getFirst().getTaskDelayNanos();
         copies.forEach(machine -> machine.setTaskDelayNanos(normalDelayNanos + diskDelayNanos));
         submitAndWait(createBurst());
