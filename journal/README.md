@@ -270,6 +270,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [snapshot-at-the-restored-position](snapshot-at-the-restored-position.md) | `restore` skipped a snapshot that ended at the restored position |
 | [snapshot-descriptors-in-an-outage](snapshot-descriptors-in-an-outage.md) | During another ledger's outage, a snapshot held a descriptor for each segment |
 | [snapshot-descriptors](snapshot-descriptors.md) | A snapshot opened every file at once |
+| [snapshot-files-deleted-during-upload](snapshot-files-deleted-during-upload.md) | Snapshot uploads failed on files that were deleted meanwhile |
 | [snapshot-for-the-previous-release](snapshot-for-the-previous-release.md) | In a rolling upgrade, a snapshot stopped a node of the previous release |
 | [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
 | [snapshots-of-damaged-files](snapshots-of-damaged-files.md) | Snapshots passed on cut, missing and stale files |

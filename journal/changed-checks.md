@@ -48,6 +48,9 @@ checkpoint checksum, which `d98f370` lacks, so the originals ran there.
 | Move from a diverged replica | The wrong balance stays. | Both wrong copies rebuild. |
 | `verify` of a diverged replica under load | It passes. | It reports the mismatch. |
 
+The first replacement was not kept, so it was written again, without an independent check. The original stops if a later full checkpoint exists, which is now the repair. The replacement
+accepts one only after the node has logged `checkpoint_damaged`, and is otherwise equal. The restored balance is correct.
+
 ## New tests
 
 By reading, each can fail; the review did not remove the fixes to see that. Eight classes with new wall-clock timeouts passed

@@ -19,7 +19,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | `log export` | [Pages in flight](prefetched-log-pages.md) can expire if the link slows abruptly. |
 | `ledger add` | It does not [check the heap](ledger-added-to-a-full-node.md) of a host that does not answer. |
 | Verification of version 2 id runs | A replica is ready before the rewrite is checkpointed, so a restart in between repeats it. After a restore, it may read the old archive before the replica is ready. |
-| Archived snapshots | Seen once with a tiny `history_local_bytes`: uploads failed repeatedly, apparently because files were deleted meanwhile. An unconfirmed copy uploads none, and `status` may not warn. |
+| Archived snapshots | An unconfirmed copy uploads none. `status` has no warning about the age of the newest one, which lengthens a restore. |
 | `AccountTable` | About 5,600 colliding accounts grow its directory to 4 MB, apparently outside the heap budget. |
 | A standby with hung reads | Seen twice on one cluster: funded transfers were refused as `overloaded`. |
 

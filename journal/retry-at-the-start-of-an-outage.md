@@ -38,3 +38,9 @@ an upgraded replica has sent its own. That replica has every other id locally. T
 A gateway that is not yet upgraded still has the bug.
 
 `retryAtTheStartOfAnOutageDuringAnUpgradeStallsNoFreshTransfer` imitated such replicas by empty intervals in the new format, which no gateway can tell from true ones. It now gives a restarted gateway the previous release's format.
+
+## With only replicas of the previous release
+
+Their covers have no position, so `ArchivedIds.coversId` is true for every id, and an upgraded gateway looks every operation up until one replica of that ledger is upgraded. That is the safe side.
+On real processes, with one upgraded gateway and all other nodes at `d98f370`, 2,500 fresh transfers committed, also with one replica paused and with the archive down. 600 old retries got their results,
+100 were refused during the outage, and 8,500 distinct ids were credited exactly once.

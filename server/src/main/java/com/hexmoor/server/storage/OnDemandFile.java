@@ -3,6 +3,8 @@ package com.hexmoor.server.storage;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class OnDemandFile implements DiskFile {
     private final Supplier<@Nullable DiskFile> opener;
     private final Runnable onClose;
+    private long measuredSize;
 
     OnDemandFile(Supplier<@Nullable DiskFile> opener, Runnable onClose) {
         this.opener = opener;
@@ -18,13 +21,18 @@ final class OnDemandFile implements DiskFile {
     }
 
     @Override
-    public long getSize() {
-        return useFile(DiskFile::getSize);
+    public synchronized long getSize() {
+        measuredSize = useFile(DiskFile::getSize, () -> measuredSize);
+        return measuredSize;
     }
 
     @Override
     public int read(long fileOffset, byte[] target, int offset, int length) {
-        return (int) useFile(file -> file.read(fileOffset, target, offset, length));
+        return (int) useFile(file -> file.read(fileOffset, target, offset, length), () -> {
+            int zeroCount = Math.clamp(measuredSize - fileOffset, 0, length);
+            Arrays.fill(target, offset, offset + zeroCount, (byte) 0);
+            return zeroCount;
+        });
     }
 
     @Override
@@ -45,10 +53,10 @@ final class OnDemandFile implements DiskFile {
         onClose.run();
     }
 
-    /** Returns 0 if the file is absent, and throws {@link CorruptDataException} if it is unavailable. */
-    private synchronized long useFile(ToLongFunction<DiskFile> action) {
+    /** Calls onAbsent instead of action if the file is absent, and throws {@link CorruptDataException} if it is unavailable. */
+    private synchronized long useFile(ToLongFunction<DiskFile> action, LongSupplier onAbsent) {
         try (DiskFile file = opener.get()) {
-            return file == null ? 0 : action.applyAsLong(file);
+            return file == null ? onAbsent.getAsLong() : action.applyAsLong(file);
         } catch (ArchiveException failure) {
             throw new CorruptDataException("a snapshot cannot read an archived file: " + failure.getMessage());
         }

@@ -35,7 +35,8 @@ public record SnapshotFile(String name, DiskFile file, long byteCount, boolean i
 
     /**
      * Returns a file that any thread opens for each read, for the kinds of file whose number grows with the history. If
-     * opener returns null, the file is empty. Calls of opener and onClose never overlap.
+     * opener returns null, the file is empty, or has zeros of the size that it last reported, so its readers must tolerate damage.
+     * Calls of opener and onClose never overlap.
      */
     public static SnapshotFile openOnDemand(
             String name, boolean isCanonical, Supplier<@Nullable DiskFile> opener, Runnable onClose) {

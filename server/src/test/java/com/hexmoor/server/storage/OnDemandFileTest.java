@@ -25,6 +25,22 @@ class OnDemandFileTest {
         assertThat(disk.countOpenFiles()).isZero();
     }
 
+    /** The marks of a segment are deleted with it. */
+    @Test
+    void optionalFileKeepsItsMeasuredSizeAfterItsDeletion() {
+        SimulatedDisk disk = new SimulatedDisk(new Random(1));
+        disk.replaceFile("marks", new byte[] {1, 2, 3});
+        try (OnDemandFile file = new OnDemandFile(() -> disk.exists("marks") ? disk.open("marks") : null, () -> {})) {
+            assertThat(file.getSize()).isEqualTo(3);
+            disk.delete("marks");
+            byte[] content = {9, 9, 9, 9};
+
+            assertThat(file.read(1, content, 1, 3)).isEqualTo(2);
+            assertThat(content).containsExactly(9, 0, 0, 9);
+            assertThat(file.getSize()).isEqualTo(3);
+        }
+    }
+
     /** A segment that is deleted during a snapshot is read from the archive. */
     @Test
     void archiveFailureFailsOnlyTheSnapshot() {

@@ -4,12 +4,16 @@ import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveContent;
 import com.hexmoor.server.runtime.ArchiveException;
 import com.hexmoor.server.runtime.CorruptDataException;
+import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.archive.ArchiveCache;
 import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,13 @@ final class IdArchive {
 
     IdLayout.PageReader openObject(SealedName name) {
         return (offset, target, length) -> archive.read(getKey(name), offset, target, 0, length);
+    }
+
+    /** Returns a function that opens objects by file name, with one small cache for all. Only that function blocks. */
+    Function<String, DiskFile> createObjectOpener() {
+        ArchiveCache cache = ArchiveCache.createSequential(archive);
+        Map<String, DiskFile> filesByName = new ConcurrentHashMap<>();
+        return name -> filesByName.computeIfAbsent(name, _ -> cache.open(getKey(new SealedName(name))));
     }
 
     boolean isReachable() {

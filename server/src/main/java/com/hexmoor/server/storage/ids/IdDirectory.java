@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,10 +100,17 @@ final class IdDirectory {
         return file;
     }
 
-    SnapshotFile openSnapshotFile(String name) {
+    /** A sealed file can be archived and deleted before it is read. openArchived, if there is an archive, then takes its name. */
+    SnapshotFile openSnapshotFile(String name, @Nullable Function<String, DiskFile> openArchived) {
         if (SealedName.isValid(name)) {
-            // If the file is archived and deleted before it is read, the copy fails, and the next one omits it.
-            return SnapshotFile.openOnDemand(name, false, () -> openFile(name).handle, () -> {});
+            Supplier<@Nullable DiskFile> opener = () -> {
+                if (openArchived == null) {
+                    return openFile(name).handle;
+                }
+                IdFile local = openIfPresent(name);
+                return local == null ? openArchived.apply(name) : local.handle;
+            };
+            return SnapshotFile.openOnDemand(name, false, opener, () -> {});
         }
         IdFile file = openFile(name);
         return new SnapshotFile(name, file.handle, file.handle.getSize(), false);

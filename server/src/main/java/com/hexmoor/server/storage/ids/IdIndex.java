@@ -320,8 +320,9 @@ public final class IdIndex {
 
     /** Opens the files that the last confirmed manifest needs, except those that it expects in the archive. */
     public List<SnapshotFile> openSnapshotFiles() {
+        Function<String, DiskFile> openArchived = archive == null ? null : archive.createObjectOpener();
         return Stream.concat(directory.getConfirmedNames().stream(), sealedFiles.listSnapshotNames().stream())
-                .map(directory::openSnapshotFile)
+                .map(name -> directory.openSnapshotFile(name, openArchived))
                 .toList();
     }
 

@@ -317,6 +317,35 @@ class SealedIdsTest {
     }
 
     @Test
+    void snapshotKeepsTheFilesThatAreArchivedAndDeletedMeanwhile() {
+        IdIndexFixture fixture = createFixture();
+        fixture.submitSteadily(IdPattern.COUNTER, 3500);
+        fixture.completeCheckpoint();
+        List<SnapshotFile> partitions = fixture.index.openSnapshotFiles().stream()
+                .filter(file -> file.name().endsWith(".partition"))
+                .toList();
+        List<byte[]> expected = partitions.stream()
+                .map(file -> fixture.harness.getDisk().readFile(DIRECTORY + "/" + file.name()))
+                .toList();
+        assertThat(expected).hasSize(3);
+
+        fixture.harness.runFor(260 * Scheduler.SECOND);
+        fixture.runArchiveRounds(true);
+        assertThat(fixture.listFiles(".partition")).isEmpty();
+
+        assertThat(partitions)
+                .map(partition -> {
+                    byte[] content = new byte[(int) partition.file().getSize()];
+                    partition.file().read(0, content, 0, content.length);
+                    return content;
+                })
+                .containsExactlyElementsOf(expected);
+        fixture.getArchive().setFailureProbability(1);
+        assertThatThrownBy(() -> partitions.getFirst().file().read(0, new byte[1], 0, 1))
+                .isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
     void cancelledLookupsDoNotAccumulateWhileTheArchiveHangs() {
         IdIndexFixture fixture = createArchivedFixture(IdPattern.RANDOM, 1000);
         fixture.areRecordsAvailable = false;
