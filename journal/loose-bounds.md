@@ -23,7 +23,8 @@ checkpoints, because at an upper bound of 2^63-1 a stored difference of 1 may st
 stored difference makes the interval span the wrap-around. That takes a committed amount that this replica's bounds could not have passed, so another node already knows more outcomes.
 The running bounds are also valid up to a width of 2^64, and probes use the rescan's lower bound. No format changed.
 
-`WideBoundsTest.fundedDebitPassesCreditsWhoseSumOverflows` failed before. `randomExtremeAmountsGetTheirSerialOutcomes` compares 1,000 random queues with serial execution.
+`WideBoundsTest.fundedDebitPassesCreditsWhoseSumOverflows` failed before. `randomExtremeAmountsGetTheirSerialOutcomes` compares 1,000 random queues with serial execution. It missed a planted
+saturation of the upper bound, which `committedSumThatWrapsAroundFundsNoDebit` catches.
 
 ## Why it stays open
 

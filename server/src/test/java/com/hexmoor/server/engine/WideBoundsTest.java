@@ -41,7 +41,35 @@ class WideBoundsTest {
         assertThat(harness.engine.predictWaitStrictly(createPayment(4, 1), 0)).isFalse();
     }
 
-    /** Outcomes of other ledgers arrive in any order, so committed sums wrap around between undecided entries. */
+    /** The two committed debits sum to 2 - 2^64, which the queue stores as 2. Serial execution rejects the last debit. */
+    @Test
+    void committedSumThatWrapsAroundFundsNoDebit() {
+        Operation opening = createOpening(3, 0);
+        opening.overdraftLimit = Long.MAX_VALUE;
+        harness.executeSlice(List.of(opening, createOpening(4, 0)));
+        long[] amounts = {5, 1L << 62, (1L << 62) - 1, -Long.MAX_VALUE, -Long.MAX_VALUE};
+        for (int index = 0; index < amounts.length; index++) {
+            long counterparty = 10L + index;
+            Operation exchange = new Operation()
+                    .resetTransfer(0, counterparty)
+                    .addLeg(0, counterparty, -amounts[index])
+                    .addLeg(0, 3, amounts[index])
+                    .addLeg(1, 1, -1)
+                    .addLeg(1, 2, 1);
+            long position = harness.engine.getCursor().position() + 2;
+            harness.executeSlice(
+                    List.of(createOpening(counterparty, Math.max(0, amounts[index])), exchange),
+                    amounts[index] < 0 ? new long[] {position} : new long[0]);
+        }
+
+        harness.executeSlice(List.of(createPayment(1, 1)));
+        runEngine(harness, 0, 100);
+
+        assertThat(harness.readStoredOutcome(1)).isEqualTo(Outcome.UNDECIDED);
+        assertThat(harness.engine.getUndecidedCount()).isEqualTo(4);
+    }
+
+    /** Outcomes of other ledgers arrive in any order. */
     @Test
     void randomExtremeAmountsGetTheirSerialOutcomes() {
         for (int seed = 0; seed < 1000; seed++) {
