@@ -141,6 +141,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
 | [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |
 | [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |
+| [deposed-leader-tokens](deposed-leader-tokens.md) | A deposed leader's token table made a revoked token valid |
 | [diverged-replica-answers](diverged-replica-answers.md) | A diverged replica answered wrongly until hashes were compared |
 | [drifting-clock](drifting-clock.md) | One drifting clock moved batch time |
 | [duplicate-behind-archive-search](duplicate-behind-archive-search.md) | A recent retry waited behind another operation's archive search |

@@ -16,6 +16,7 @@ final class ClockProbe {
     private final PeerLinks links;
     private @Nullable Link requestLink;
     private long requestNanos;
+    private long answeredRequestNanos = Long.MIN_VALUE;
 
     ClockProbe(RaftState state, int peer) {
         this.state = state;
@@ -32,10 +33,20 @@ final class ClockProbe {
         }
     }
 
+    int getPeer() {
+        return peer;
+    }
+
+    /** Returns whether the peer has answered a request that was sent at or after timeNanos. */
+    boolean hasAnsweredSince(long timeNanos) {
+        return answeredRequestNanos >= timeNanos;
+    }
+
     /** Handles the sender's time in a Raft message from any link. */
     void onTimestamp(Link link, long epochMillis) {
         if (link.equals(requestLink)) {
             requestLink = null;
+            answeredRequestNanos = requestNanos;
             state.clock.addUpperBound(peer, epochMillis, requestNanos);
         }
     }

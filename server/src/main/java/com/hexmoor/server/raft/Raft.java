@@ -30,6 +30,8 @@ public final class Raft {
     /** The shortest forward jump of the monotonic clock that {@link #isTimeStale} always detects. */
     public static final long MIN_CLOCK_JUMP_MILLIS = GroupClock.MIN_JUMP_MILLIS;
 
+    private static final long MAX_ROUND_TRIP_AGE_NANOS = 5 * ClockProbe.INTERVAL_NANOS;
+
     /** Receives the committed entries in order. After a gap, the next entry is a SEGMENT_START with a snapshot. */
     @FunctionalInterface
     public interface StateMachine {
@@ -117,6 +119,18 @@ public final class Raft {
         return leader != null
                 ? leader.hasCommittedInTerm() && leader.hasRecentQuorum()
                 : follower != null && follower.hasLiveLeader() && follower.isCaughtUp();
+    }
+
+    /**
+     * Returns whether a peer, which for a follower must be its leader, has reported its term in answer to a request of the last
+     * second. {@link #isCurrent} also counts messages that have waited out a pause of this node.
+     */
+    public boolean hasRecentRoundTrip() {
+        long sinceNanos = state.runtime.getNanoTime() - MAX_ROUND_TRIP_AGE_NANOS;
+        return clockProbes.stream()
+                .filter(probe -> follower == null
+                        || probe.getPeer() == follower.getLeaderLink().getPeer())
+                .anyMatch(probe -> probe.hasAnsweredSince(sinceNanos));
     }
 
     /** Returns whether this node leads and has applied everything that any earlier leader committed. */

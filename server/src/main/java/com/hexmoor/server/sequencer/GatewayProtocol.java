@@ -50,7 +50,7 @@ final class GatewayProtocol {
      */
     static final int CHUNK_REFUSED = 31;
 
-    /** The version in TOKEN_VERSION while the log may have lost a revocation. It confirms no gateway's table. */
+    /** The version in TOKEN_VERSION while the sequencer may lack a revocation. It confirms no gateway's table. */
     static final long UNKNOWN_TOKEN_VERSION = Long.MAX_VALUE;
 
     static final long HEARTBEAT_INTERVAL_NANOS = 100_000_000;

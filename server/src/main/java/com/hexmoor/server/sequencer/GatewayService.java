@@ -24,8 +24,11 @@ final class GatewayService {
 
     private record PendingRead(long requestId, long round) {}
 
-    /** A reply that depends on the log through index, and so waits for its commit. */
-    private record PendingReply(ByteWriter message, long index) {}
+    /**
+     * A reply that depends on the log through index, and so waits for its commit. It also waits for round, because a deposed
+     * leader has nothing to commit for a refusal, and may lack a token.
+     */
+    private record PendingReply(ByteWriter message, long index, long round) {}
 
     private record HeldCommand(long requestId, AdminCommand command) {}
 
@@ -224,7 +227,7 @@ final class GatewayService {
                         .writeVarint(submitted.chunk().sequenceNumber());
                 SubmittedChunk.encodeTokenIds(revokedIds, reply)
                         .writeVarint(currentProposer.getEvictionLimitPosition());
-                gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex()));
+                gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
             }
         }
     }
@@ -236,13 +239,13 @@ final class GatewayService {
         }
     }
 
-    private static void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
+    private void onCommand(Gateway gateway, Proposer currentProposer, long requestId, AdminCommand command) {
         var reply = new ByteWriter().writeByte(GatewayProtocol.COMMAND_DONE).writeVarint(requestId);
         Reply.Failure refusal = currentProposer.executeCommand(command);
         if (refusal != null) {
             refusal.encodeBody(reply);
         }
-        gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex()));
+        gateway.replies.add(new PendingReply(reply, currentProposer.getLastIndex(), raft.requestRound()));
     }
 
     private void answerTokenCheck(Link link, long checkNanos, long gatewayVersion) {
@@ -250,7 +253,7 @@ final class GatewayService {
             return;
         }
         TokenTable tokens = committedState.getTokens();
-        boolean mayLackRevocation = rollbackCheck.mayLackRevocation(committedState);
+        boolean mayLackRevocation = rollbackCheck.mayLackRevocation(committedState) || !raft.hasRecentRoundTrip();
         out.clear()
                 .writeByte(GatewayProtocol.TOKEN_VERSION)
                 .writeLong(checkNanos)
@@ -274,7 +277,9 @@ final class GatewayService {
             MessageFragments.sendMessage(
                     gateway.link, tokens.encode(out.clear().writeByte(GatewayProtocol.TOKEN_TABLE)));
         }
-        while (!gateway.replies.isEmpty() && gateway.replies.getFirst().index <= raft.getCommitIndex()) {
+        while (!gateway.replies.isEmpty()
+                && gateway.replies.getFirst().index <= raft.getCommitIndex()
+                && raft.isRoundConfirmed(gateway.replies.getFirst().round)) {
             MessageFragments.sendMessage(gateway.link, gateway.replies.removeFirst().message);
         }
     }

@@ -36,6 +36,12 @@ final class ReadIndexRequests {
         isReadInFlight = false;
     }
 
+    /** Returns an id above all that have been sent. The waiting reads are sent again with a later one. */
+    long allocateRequestId() {
+        resendRequest();
+        return ++lastReadId;
+    }
+
     /** Returns the time at which to call again. hasSentChunk says whether link is written to at nowNanos anyway. */
     long sendRequest(Link link, ByteWriter out, long nowNanos, boolean hasSentChunk) {
         lastChunkNanos = hasSentChunk ? nowNanos : lastChunkNanos;

@@ -54,6 +54,9 @@ public final class SequencerClient {
         void onTokenTableChanged(TokenTable table);
     }
 
+    /** A leader of a term below leaderTerm, and the id of the READ_INDEX whose answer would show that it has a quorum. */
+    private record LowerTermLeader(Link link, long term, long requestId) {}
+
     private final NodeRuntime runtime;
     private final long session;
     private final Listener listener;
@@ -68,6 +71,7 @@ public final class SequencerClient {
 
     private @Nullable Link leaderLink;
     private long leaderTerm;
+    private @Nullable LowerTermLeader lowerTermLeader;
     private long admissionEpoch;
     private long lastLeaderMessageNanos;
     private long committedPosition;
@@ -205,6 +209,9 @@ public final class SequencerClient {
             onLeaderState(link, message);
         }
         if (!link.equals(leaderLink)) {
+            if (type == GatewayProtocol.READ_POSITION) {
+                onQuorumConfirmed(link, message.readVarint());
+            }
             return;
         }
         lastLeaderMessageNanos = runtime.getNanoTime();
@@ -267,12 +274,15 @@ public final class SequencerClient {
             leaderLink = isCurrent ? null : leaderLink;
             return;
         }
-        // A lower term is followed only when the higher one is silent, which happens after a restore from old disks.
-        if (term < leaderTerm && isLeaderKnown()) {
+        if (term < leaderTerm) {
+            if (!isLeaderKnown()) {
+                requestQuorumConfirmation(link, term);
+            }
             return;
         }
         boolean isNewLeader = !isCurrent || term != leaderTerm;
         if (isNewLeader) {
+            lowerTermLeader = null;
             sendHello(link);
             commands.requeueCommands();
             reads.resendRequest();
@@ -285,6 +295,26 @@ public final class SequencerClient {
         admissionEpoch = epoch;
         committedPosition = Math.max(committedPosition, message.readVarint());
         refusedLedgers = message.hasRemaining() ? BitSet.valueOf(message.readSizedBytes()) : new BitSet();
+    }
+
+    /**
+     * A lower term leads after a restore from old disks. Otherwise its leader is deposed, has an older token table, and can
+     * confirm no read that is requested now. It drops reads until its log is verified, so each heartbeat repeats the request.
+     */
+    private void requestQuorumConfirmation(Link link, long term) {
+        if (lowerTermLeader == null || !lowerTermLeader.link.equals(link) || lowerTermLeader.term != term) {
+            lowerTermLeader = new LowerTermLeader(link, term, reads.allocateRequestId());
+        }
+        link.send(out.clear().writeByte(GatewayProtocol.READ_INDEX).writeVarint(lowerTermLeader.requestId));
+    }
+
+    /** The gateway follows that leader from its next heartbeat on. */
+    private void onQuorumConfirmed(Link link, long requestId) {
+        if (lowerTermLeader != null && lowerTermLeader.link.equals(link) && lowerTermLeader.requestId == requestId) {
+            leaderTerm = lowerTermLeader.term;
+            leaderLink = null;
+            lowerTermLeader = null;
+        }
     }
 
     private void onPlacements(ByteReader message) {
