@@ -231,6 +231,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [recheck-stops-backup](recheck-stops-backup.md) | Damaged responses stopped the backup for minutes |
 | [recreated-admin-token](recreated-admin-token.md) | An earlier `admin_token_hash` recreated a revoked token |
 | [rehearsal-in-the-production-store](rehearsal-in-the-production-store.md) | A rehearsal made the real restore ambiguous |
+| [relay-restart-without-a-leader](relay-restart-without-a-leader.md) | A relay that restarted without a leader served no read |
 | [repeated-id-verification](repeated-id-verification.md) | An idle ledger verified its old id runs again at each start |
 | [repeated-opening-on-a-full-ledger](repeated-opening-on-a-full-ledger.md) | A repeated opening was forbidden on a full ledger |
 | [replaced-addresses](replaced-addresses.md) | Running and restarted nodes disagreed on relay routes |

@@ -34,6 +34,7 @@ final class LogSubscription {
     private long timeoutNanos;
     private long retryNanos;
     private long liveUntilNanos;
+    private long lastHeardNanos;
 
     /** A second subscription, to the home sequencer, that replaces the first if it is not behind. */
     private @Nullable Link probe;
@@ -44,6 +45,7 @@ final class LogSubscription {
 
     LogSubscription(NodeRuntime runtime) {
         this.runtime = runtime;
+        lastHeardNanos = runtime.getNanoTime();
         int zone = runtime.getSelf().zone();
         sequencers = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
                 .sorted(Comparator.comparingInt(node -> Math.floorMod(node.zone() - zone, 3)))
@@ -85,6 +87,7 @@ final class LogSubscription {
         }
         timeoutNanos = nowNanos + SILENCE_TIMEOUT_NANOS;
         liveUntilNanos = timeoutNanos;
+        lastHeardNanos = nowNanos;
         return true;
     }
 
@@ -102,6 +105,7 @@ final class LogSubscription {
         closeProbe();
         sequencerIndex = -1;
         liveUntilNanos = 0;
+        lastHeardNanos = runtime.getNanoTime();
     }
 
     long doWork(long afterPosition, long nowNanos) {
@@ -139,8 +143,12 @@ final class LogSubscription {
         RecordSelection selection =
                 RecordSelection.createForRelay(runtime.getCluster(), runtime.getSelf(), requiredLedgers);
         omittedLedgers.or(selection.omittedLedgers());
-        opened.send(selection.encode(
-                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition)));
+        // Once every sequencer has had its turn, none is current, and an old position is better than none.
+        boolean acceptsStalePosition =
+                runtime.getNanoTime() - lastHeardNanos >= sequencers.size() * CONNECT_TIMEOUT_NANOS;
+        ByteWriter message =
+                new ByteWriter().writeByte(MessageType.SUBSCRIBE_BATCHES).writeVarint(afterPosition);
+        opened.send(selection.encode(message).writeBoolean(acceptsStalePosition));
         return opened;
     }
 

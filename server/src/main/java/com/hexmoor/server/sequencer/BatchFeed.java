@@ -32,12 +32,14 @@ final class BatchFeed {
     private static final class Subscription {
         final Link link;
         final @Nullable ChunkFilter filter;
+        final boolean acceptsStalePosition;
         long sentPosition;
         long nextHeartbeatNanos;
         boolean isReading;
         boolean isEnded;
 
-        Subscription(Link link, long afterPosition, RecordSelection selection) {
+        Subscription(Link link, long afterPosition, RecordSelection selection, boolean acceptsStalePosition) {
+            this.acceptsStalePosition = acceptsStalePosition;
             filter = selection.includesAll() ? null : new ChunkFilter(List.of(selection));
             this.link = link;
             sentPosition = afterPosition;
@@ -69,7 +71,13 @@ final class BatchFeed {
 
     /** Starts a subscription, replacing any earlier one on link. */
     void subscribe(Link link, ByteReader message) {
-        subscriptions.put(link, new Subscription(link, message.readVarint(), RecordSelection.decode(message)));
+        subscriptions.put(
+                link,
+                new Subscription(
+                        link,
+                        message.readVarint(),
+                        RecordSelection.decode(message),
+                        message.hasRemaining() && message.readBoolean()));
     }
 
     void onClosed(Link link) {
@@ -107,7 +115,7 @@ final class BatchFeed {
     private boolean hasUnsentBatches(Subscription subscription) {
         return !subscription.isEnded
                 && committedState.getPosition() > Math.max(0, subscription.sentPosition)
-                && (subscription.sentPosition != NEWEST_BATCH || raft.isCurrent());
+                && (subscription.sentPosition != NEWEST_BATCH || subscription.acceptsStalePosition || raft.isCurrent());
     }
 
     private void sendNextBatches(Subscription subscription) {

@@ -5,7 +5,7 @@ public final class MessageType {
     /** Types 1-19 are private to the sequencers, and 20-39 are between a gateway and a sequencer. */
     public static final int LAST_SEQUENCER_TYPE = 39;
 
-    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, then the selection of records. */
+    /** Relay to sequencer: varint afterPosition, or {@code -1} for the newest committed batch, the selection of records, and an optional boolean: whether a sequencer that is not current may send its newest batch. */
     public static final int SUBSCRIBE_BATCHES = 40;
 
     /** Sequencer to relay: varint committed position, then zero or more {@link Batch}es. Also sent as a heartbeat. */

@@ -1,0 +1,13 @@
+# A relay that restarted without a leader served no read
+
+**Found by** a model's independent test of the core, on real processes.
+
+**Symptom.** With two zones down, reads with `min_position` worked until the last relay restarted, and then timed out.
+
+**Cause.** A new relay asks for the newest batch, which only a sequencer with a live leader sent. The relay stayed at position 0, so the gateway held every read.
+
+**Fix.** After 4.5 s without an answer, when every sequencer has had its turn, the relay accepts the newest committed batch of any of them. Accepting it at once was rejected by reasoning: a relay would then start far behind on a cut-off sequencer, although the others are current.
+
+**Cost.** One byte in the subscription, which earlier releases ignore. Such reads resume up to about 8 s after the restart.
+
+**Test.** `LeaderlessReadTest.restartedRelayServesAReadWithAMinimumPosition`.
