@@ -12,6 +12,6 @@ Suspected bugs that a test or a closer reading ruled out.
 | `hash_secret` | Nodes do not compare it. | An id index keeps its key, a snapshot carries it, and id files are named by their content. With different and changed values, every retry is a duplicate (`HashSecretTest`). A comparison would split a cluster during a rolling change of `admin_token_hash`, its default. |
 | `Proposer` | A leader's pause refuses a time cut-off. | The gateway retries it, and the read succeeds (`StaleClockCutoffTest`). |
 | `ArchivedHistory.recordEndPosition` | An outdated, lost or damaged record hides a lost last tail from `restore`. | The next round of any replica rewrites it (`RestoredBackupTest.outdatedLostOrDamagedEndPositionIsRewrittenOnAnIdleCluster`). If both objects are lost with the cluster, `restore` needs no consent, as after a late upload, but prints the shortfall (`RestoreCommandTest.lostLastTailIsReportedWithoutTheEndPosition`). |
-| `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes keeps heap charges from being released. | The credit's position comes from a copy within 100 ms of the second voter. With the smallest voter's disk full, 7,930 waiting transfers were admitted and independent ones committed (`LostLedgerBacklogTest.stoppedVoterWithTheSmallestCreditKeepsNoCharges`). If the stopped voter is itself the second, the ledger has lost two. |
+| `LedgerMonitor.findCreditSource` | A voter that reports but no longer executes keeps heap charges from being released. | The credit's position comes from a copy within 100 ms of the second voter (`LedgerMonitorTest`). With the smallest voter's disk full, 7,930 waiting transfers were admitted and independent ones committed (`LostLedgerBacklogTest.stoppedVoterWithTheSmallestCreditKeepsNoCharges`). If the stopped voter is itself the second, the ledger has lost two. |
 | `LedgerMonitor.describeLoad` | A nearly full copy that has stopped still limits openings. | Its free accounts limit the openings between two reports, but not their total (`StoppedCopyTest.nearlyFullCopyThatHasStoppedRefusesNoOpenings`). If it ran, it would take only that many in all, and it must execute them when it resumes. |
 | `MoveAdmission` | One ledger that cannot open blocks moves of others to its node. | Files that fail to load are replaced by an empty generation, which counts as loaded even without a sibling (`LayoutHeapTest.ledgerWithDamagedFilesAndNoSiblingBlocksNoMoveToItsNode`). A move waits only while a load is running, and reports that. |
