@@ -15,4 +15,5 @@ the cached one. Captures no longer stall, so the code that abandoned a stalled o
 transfer still wait, as promised.
 
 **Tests.** `KnownIssuesTest.pageOfUninvolvedAccountsIsReadWhileATransferWaits` failed before the fix. `StalledPageTest` compares pages with a model, and `DecidedCaptureTest` covers the engine.
-`StalledCaptureTest` asserted that a page before the stalled transfer waits; it now requires the answer.
+`StalledCaptureTest` asserted that a page before the stalled transfer waits; it now requires the answer. On real processes with EUR paused, such a page got no answer in 6 s before
+the fix and was answered after it, while a page with the transfer's accounts waited until EUR resumed.
