@@ -108,7 +108,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [added-ledger-heap](added-ledger-heap.md) | Added ledgers overcommitted the heap |
 | [admin-token-leak](admin-token-leak.md) | Revoked admin tokens never left the token table |
 | [agreement-during-archive-outage](agreement-during-archive-outage.md) | A test that no longer required agreement during an archive outage |
-| [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that is altered with valid checksums is never repaired (open) |
+| [altered-sealed-segment](altered-sealed-segment.md) | A sealed segment that was altered with valid checksums was never repaired |
 | [archived-configuration](archived-configuration.md) | The archive had the leader's stale addresses and private settings |
 | [archived-id-conflict-refused](archived-id-conflict-refused.md) | A reused archived id was refused instead of getting `id_conflict` |
 | [backfill-with-provisional-archive](backfill-with-provisional-archive.md) | A backfill trusted a provisional archive |

@@ -8,6 +8,7 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 | Where | Lead |
 |---|---|
 | Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
+| Archived summaries | While a replica with an altered segment and a correct one both upload, the wrong summary may be the last one written, and outlast the segment's confirmation. |
 
 ## Possible crash or hang
 

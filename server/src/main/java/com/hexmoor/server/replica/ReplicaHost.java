@@ -77,6 +77,10 @@ final class ReplicaHost {
 
     private boolean isDeleted;
     private boolean wasReady;
+
+    /** Stays set, so that readiness does not fail briefly when a copied segment is sealed later. */
+    private boolean hasComparedCopies;
+
     private long rebuildCount;
     private long snapshotCount;
 
@@ -209,6 +213,7 @@ final class ReplicaHost {
                 return nowNanos;
             }
             current.catchUp.setSuspended(snapshots.isCopyingOrDeciding(nowNanos));
+            hasComparedCopies = hasComparedCopies || (isServing() && !current.maintenance.hasUncomparedCopy());
             if (!wasReady && isServing()) {
                 wasReady = true;
                 runtime.log(Level.INFO, "replica_ready", "ledger", code, "position", current.getExecutedPosition());
@@ -280,6 +285,7 @@ final class ReplicaHost {
         catchUp.onHistory(link, piece, nowNanos);
         if (hasOperations && catchUp.getPosition() > afterPosition) {
             confirmation.onHistoryFetched(link.getPeer(), afterPosition, catchUp.getPosition());
+            getReplica().maintenance.markRecordsCopied(catchUp.getPosition());
         }
     }
 
@@ -345,6 +351,8 @@ final class ReplicaHost {
     boolean isReady() {
         return isServing()
                 && !isBackfilling()
+                && hasComparedCopies
+                && !getReplica().maintenance.hasTiedCopy()
                 && getReplica().maintenance.getDamagedSegmentCount() == 0
                 && !getReplica().idIndex.isVerifying();
     }
@@ -425,6 +433,8 @@ final class ReplicaHost {
         } else if (isBackfilling()) {
             problems.add(code + " serves, and is fetching the archived files that its siblings keep: "
                     + replica.maintenance.describeBackfill());
+        } else if (!hasComparedCopies) {
+            problems.add(code + " serves, and is comparing the segments that it has copied with its siblings'");
         } else if (replica.maintenance.getDamagedSegmentCount() > 0) {
             problems.add(code + " serves, and is fetching intact copies of "
                     + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
@@ -478,6 +488,9 @@ final class ReplicaHost {
                                     replica = open.apply(result.get());
                                     confirmation.onReplicaOpened(
                                             replica.getHistory().getEndPosition());
+                                    if (confirmation.hasUnconfirmedSnapshot()) {
+                                        replica.maintenance.markSnapshotCopied();
+                                    }
                                     migrationCleanup =
                                             MigrationCleanup.createIfNeeded(runtime, directory, services.fileQueue());
                                     runtime.log(
@@ -528,6 +541,7 @@ final class ReplicaHost {
         getReplica().close();
         replica = null;
         wasReady = false;
+        hasComparedCopies = false;
         feed.reset();
     }
 

@@ -37,7 +37,7 @@ class UnconfirmedReceiptsTest {
 
         // An operator ends the tie.
         correct.start(NodeFactory::createNode);
-        cluster.waitUntilReady(correct);
+        cluster.runFor(10);
         List.of(source, copy).forEach(cluster::restartWithEmptyDisk);
         cluster.runFor(60);
         assertThat(cluster.replicas).allMatch(machine -> getArchivedPosition(machine) > alteredPosition);

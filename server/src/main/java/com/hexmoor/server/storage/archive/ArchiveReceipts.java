@@ -42,7 +42,15 @@ public final class ArchiveReceipts {
     }
 
     /** Two CRCs with different polynomials, which run at memory speed. Replicas fail, but do not forge. */
-    private record Hash(long size, long checksums) {}
+    public record Hash(long size, long checksums) {
+        public ByteWriter encode(ByteWriter out) {
+            return out.writeVarint(size).writeLong(checksums);
+        }
+
+        public static Hash decode(ByteReader in) {
+            return new Hash(in.readVarint(), in.readLong());
+        }
+    }
 
     private record Receipt(Hash hash, String uploaderId, boolean isConfirmed) {
         boolean hasVote() {
@@ -127,9 +135,14 @@ public final class ArchiveReceipts {
 
     /** Reads the object if two nodes have agreed on its hash, and returns whether it has another. */
     public static boolean contradictsConfirmedHash(Archive archive, String key) {
-        var reader = new ArchiveReceipts(archive, "");
-        Receipt receipt = reader.readReceipt(key);
-        return receipt != null && receipt.isConfirmed && !receipt.hash.equals(reader.hashObject(key));
+        Hash hash = findConfirmedHash(archive, key);
+        return hash != null && !hash.equals(new ArchiveReceipts(archive, NO_VOTER).hashObject(key));
+    }
+
+    /** Returns the hash on which two nodes have agreed, or null. */
+    public static @Nullable Hash findConfirmedHash(Archive archive, String key) {
+        Receipt receipt = new ArchiveReceipts(archive, NO_VOTER).readReceipt(key);
+        return receipt != null && receipt.isConfirmed ? receipt.hash : null;
     }
 
     /** Confirms the receipt of a later uploader for an intact object whose first confirmation was lost. */
@@ -175,15 +188,12 @@ public final class ArchiveReceipts {
 
     private @Nullable Receipt readCopy(String receiptKey) {
         ByteReader in = ChecksummedObjects.read(archive, receiptKey);
-        return in == null
-                ? null
-                : new Receipt(new Hash(in.readVarint(), in.readLong()), in.readString(), in.readBoolean());
+        return in == null ? null : new Receipt(Hash.decode(in), in.readString(), in.readBoolean());
     }
 
     private void writeReceipt(String key, Receipt receipt) {
-        ByteWriter payload = new ByteWriter()
-                .writeVarint(receipt.hash.size)
-                .writeLong(receipt.hash.checksums)
+        ByteWriter payload = receipt.hash
+                .encode(new ByteWriter())
                 .writeString(receipt.uploaderId)
                 .writeBoolean(receipt.isConfirmed);
         ChecksummedObjects.write(archive, key + RECEIPT_SUFFIX, payload);
@@ -206,7 +216,7 @@ public final class ArchiveReceipts {
         return hasher.getHash();
     }
 
-    private static Hash hashFile(String key, DiskFile file) {
+    public static Hash hashFile(String key, DiskFile file) {
         var hasher = new Hasher();
         long size = file.getSize();
         var piece = new byte[Math.clamp(size, 0, Archive.MAX_PIECE_BYTES)];

@@ -83,12 +83,16 @@ final class ArchiveContext {
         }
     }
 
-    /** Returns whether the archive's copy of an archived local segment is intact, after repairing it. It blocks. */
+    /** Returns whether the archive's copy of an archived local segment equals its file, after repairing it. It blocks. */
     boolean verifyArchivedCopy(long number) {
-        return store.readSegment(number, segment -> {
+        boolean isEqual = store.readSegment(number, segment -> {
             segment.verifyBlocks();
             return receipts.verify(archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX), segment.shared().file);
         });
+        if (!isEqual) {
+            store.suspectNumbers.add(number);
+        }
+        return isEqual;
     }
 
     /** Uploads the marks of a local segment unless the archive has valid ones. It blocks. */

@@ -54,7 +54,8 @@ final class ArchiveScrubber {
 
     private boolean isIntact(long number) {
         if (number >= context.store.deleted.segmentCount()) {
-            return context.verifyArchivedCopy(number);
+            // The local file may be the wrong one.
+            return context.verifyArchivedCopy(number) || context.receipts.matchesConfirmedHash(getKey(number));
         }
         String key = getKey(number);
         // Verifying the blocks takes a request and a buffer for each MiB, which is allocated in the old generation.

@@ -11,7 +11,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The background jobs of one replica's history: scrub and repair, and with an archive, upload, deletion and backfill. */
+/** The background jobs of one replica's history: scrub, comparison and repair, and with an archive, upload, deletion and backfill. */
 public final class HistoryMaintenance {
     /** Writes the statement summary of a sealed segment, on a background thread. */
     @FunctionalInterface
@@ -30,6 +30,9 @@ public final class HistoryMaintenance {
     private final SealedFileServer server;
     private final SealedFileFetcher fetcher;
     private final SegmentRepair repair;
+    private final CopiedSegments copies;
+    private final SegmentVoteExchange exchange;
+    private final SegmentComparer comparer;
     private final @Nullable ArchiveJobs archiveJobs;
     private final @Nullable Backfill backfill;
     private final @Nullable PreviousStoreCopier copier;
@@ -50,7 +53,10 @@ public final class HistoryMaintenance {
         scrubber = new HistoryScrubber(runtime, history);
         server = new SealedFileServer(runtime, ledger, history, idFiles);
         fetcher = new SealedFileFetcher(runtime, ledger, history, volume, peers);
-        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher);
+        copies = new CopiedSegments(history.store, history.getEndPosition());
+        exchange = new SegmentVoteExchange(runtime, ledger, history, copies, peers);
+        comparer = new SegmentComparer(runtime, ledgerCode, history, copies, exchange);
+        repair = new SegmentRepair(runtime, ledgerCode, history.store, fetcher, copies);
         volume.histories.add(history);
         ArchivedHistory archive = history.store.archive;
         if (archive == null) {
@@ -78,7 +84,8 @@ public final class HistoryMaintenance {
     /** Returns when to call again. It must also be called while the disk is full, because it frees space. */
     public long doWork(long nowNanos, long decidedPosition) {
         volume.sampleIfDue(nowNanos);
-        long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), repair.doWork(nowNanos));
+        long deadline = Math.min(scrubber.doWork(nowNanos, decidedPosition), comparer.doWork(nowNanos));
+        deadline = Math.min(deadline, repair.doWork(nowNanos));
         if (archiveJobs != null) {
             deadline = Math.min(deadline, archiveJobs.segments.doWork(nowNanos));
             deadline = Math.min(deadline, archiveJobs.tail.doWork(nowNanos, decidedPosition));
@@ -101,9 +108,32 @@ public final class HistoryMaintenance {
         }
     }
 
+    /** Records durably that the whole history may be a sibling's snapshot. */
+    public void markSnapshotCopied() {
+        copies.addRange(0, history.getEndPosition());
+    }
+
+    /** Records durably that the next records, through endPosition, may be from a sibling's history. */
+    public void markRecordsCopied(long endPosition) {
+        copies.addRange(history.tail.getWritten().fullCount(), endPosition);
+    }
+
+    /** Returns whether the siblings have yet to be asked about a sealed segment that was copied from one of them. */
+    public boolean hasUncomparedCopy() {
+        return !copies.uncomparedNumbers.isEmpty();
+    }
+
+    /** See {@link SegmentComparer#hasTiedCopy}. */
+    public boolean hasTiedCopy() {
+        return comparer.hasTiedCopy();
+    }
+
     /** Adds the problems that do not keep the replica from serving. */
     public void addProblems(List<String> problems, long nowNanos) {
-        Stream.of(history.tail.syncTimer.getProblem(nowNanos), copier == null ? null : copier.getProblem())
+        Stream.of(
+                        history.tail.syncTimer.getProblem(nowNanos),
+                        copier == null ? null : copier.getProblem(),
+                        comparer.getProblem())
                 .filter(Objects::nonNull)
                 .forEach(problem -> problems.add(ledgerCode + " " + problem));
     }
@@ -151,16 +181,27 @@ public final class HistoryMaintenance {
     }
 
     public void onFetchSegment(Link link, ByteReader message) {
-        server.onRequest(link, message);
+        long requestId = message.readVarint();
+        if (requestId == SegmentVoteExchange.REQUEST_ID) {
+            exchange.onRequest(link, message);
+        } else {
+            server.onRequest(link, requestId, message);
+        }
     }
 
     public void onSegment(Link link, ByteReader message) {
-        fetcher.onReply(link, message);
+        long requestId = message.readVarint();
+        if (requestId == SegmentVoteExchange.REQUEST_ID) {
+            exchange.onReply(link, message);
+        } else {
+            fetcher.onReply(link, requestId, message);
+        }
     }
 
     /** Closing the history abandons the background tasks. */
     public void close() {
         volume.histories.remove(history);
+        exchange.close();
         if (backfill != null) {
             backfill.releasePermit();
         }
@@ -170,7 +211,7 @@ public final class HistoryMaintenance {
     }
 
     private ArchiveJobs startArchiveJobs(ArchiveContext context, int ledger, SummaryBuilder summaryBuilder) {
-        var segments = new SegmentUploader(context, summaryBuilder, volume.getSegmentQueue(ledger));
+        var segments = new SegmentUploader(context, summaryBuilder, volume.getSegmentQueue(ledger), copies);
         var jobs = new ArchiveJobs(
                 segments,
                 new TailUploader(context, segments, volume.getTailQueue(ledger), volume.getTailBuffer(ledger)),

@@ -91,8 +91,16 @@ final class SealedFileFetcher {
         return fetch == null || fetch.link == null ? Long.MAX_VALUE : fetch.deadlineNanos;
     }
 
-    void onReply(Link link, ByteReader reply) {
-        if (fetch != null && reply.readVarint() == requestId && link.equals(fetch.link)) {
+    static ByteWriter encodeRequest(int ledger, long requestId, FileKind kind, String name, long fileOffset) {
+        var message = new ByteWriter().writeByte(MessageType.FETCH_SEGMENT).writeVarint(ledger);
+        return message.writeVarint(requestId)
+                .writeString(kind.name())
+                .writeString(name)
+                .writeVarint(fileOffset);
+    }
+
+    void onReply(Link link, long replyId, ByteReader reply) {
+        if (fetch != null && replyId == requestId && link.equals(fetch.link)) {
             fetch.link = null;
             switch (Status.valueOf(reply.readString())) {
                 case PRESENT -> fetch.onPiece(link, reply.readVarint(), reply);
@@ -192,9 +200,7 @@ final class SealedFileFetcher {
         private void requestPiece(Link source) {
             link = source;
             deadlineNanos = runtime.getNanoTime() + REPLY_TIMEOUT_NANOS;
-            var message = new ByteWriter().writeByte(MessageType.FETCH_SEGMENT).writeVarint(ledger);
-            message.writeVarint(++requestId).writeString(request.kind.name()).writeString(request.name);
-            source.send(message.writeVarint(fileOffset));
+            source.send(encodeRequest(ledger, ++requestId, request.kind, request.name, fileOffset));
         }
 
         private void finishCopy(boolean isInstalled, Result result) {

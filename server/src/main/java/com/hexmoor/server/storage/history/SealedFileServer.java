@@ -45,11 +45,15 @@ final class SealedFileServer {
         queue = runtime.createBackgroundQueue("history-serve");
     }
 
-    void onRequest(Link link, ByteReader request) {
-        var reply = new ByteWriter()
+    static ByteWriter startReply(int ledger, long requestId) {
+        return new ByteWriter()
                 .writeByte(MessageType.SEGMENT)
                 .writeVarint(ledger)
-                .writeVarint(request.readVarint());
+                .writeVarint(requestId);
+    }
+
+    void onRequest(Link link, long requestId, ByteReader request) {
+        ByteWriter reply = startReply(ledger, requestId);
         FileKind kind = FileKind.valueOf(request.readString());
         String name = request.readString();
         long fileOffset = request.readVarint();

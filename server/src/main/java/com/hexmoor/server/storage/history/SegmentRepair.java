@@ -2,6 +2,7 @@ package com.hexmoor.server.storage.history;
 
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.history.SealedFileFetcher.Result;
 import com.hexmoor.server.storage.history.SealedFileServer.FileKind;
 import java.lang.System.Logger.Level;
@@ -9,7 +10,7 @@ import java.util.function.Predicate;
 
 /**
  * Replaces a damaged sealed segment with the archive's copy or a sibling's, while the replica keeps running. It installs a
- * copy only if its checksums are valid and its range is the expected one.
+ * copy only if its checksums are valid and its range is the expected one. An outvoted segment needs the agreed hash.
  */
 final class SegmentRepair {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
@@ -18,11 +19,18 @@ final class SegmentRepair {
     private final String ledgerCode;
     private final SegmentStore store;
     private final SealedFileFetcher fetcher;
+    private final CopiedSegments copies;
     private long lastNumber = -1;
     private long nextAttemptNanos;
     private long repairedCount;
 
-    SegmentRepair(NodeRuntime runtime, String ledgerCode, SegmentStore store, SealedFileFetcher fetcher) {
+    SegmentRepair(
+            NodeRuntime runtime,
+            String ledgerCode,
+            SegmentStore store,
+            SealedFileFetcher fetcher,
+            CopiedSegments copies) {
+        this.copies = copies;
         this.runtime = runtime;
         this.ledgerCode = ledgerCode;
         this.store = store;
@@ -69,20 +77,36 @@ final class SegmentRepair {
 
     private void startAttempt(long number) {
         lastNumber = number;
+        copies.addSegment(number);
         var request = new SealedFileFetcher.Request(
                 FileKind.SEALED_SEGMENT,
                 HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX),
                 store.archive == null ? null : store.archive.getKey(number, HistoryFormat.SEGMENT_SUFFIX),
-                copy -> installCopy(store, copy, range -> acceptRange(number, range)));
+                copy -> replaceSegment(number, copy));
         fetcher.startFetch(request, (result, _) -> {
             if (result == Result.FROM_ARCHIVE || result == Result.FROM_SIBLING) {
                 repairedCount++;
                 store.damagedNumbers.remove(number);
+                store.suspectNumbers.add(number);
                 runtime.log(Level.WARNING, "segment_repaired", "ledger", ledgerCode, "segment", number);
             } else {
                 nextAttemptNanos = runtime.getNanoTime() + RETRY_INTERVAL_NANOS;
             }
         });
+    }
+
+    private boolean replaceSegment(long number, SharedFile copy) {
+        ArchiveReceipts.Hash agreedHash = store.agreedHashes.get(number);
+        if (agreedHash != null && !agreedHash.equals(ArchiveReceipts.hashFile(copy.path, copy.file))) {
+            return false;
+        }
+        // The summary may have been built from wrong records.
+        store.directory.delete(HistoryFormat.getFileName(number, HistoryFormat.SUMMARY_SUFFIX));
+        boolean isInstalled = installCopy(store, copy, range -> acceptRange(number, range));
+        if (isInstalled) {
+            store.agreedHashes.remove(number);
+        }
+        return isInstalled;
     }
 
     /** Corrects the catalog if it is the wrong one: it may be another history's, or have an entry from the damaged file. */

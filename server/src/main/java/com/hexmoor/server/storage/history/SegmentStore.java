@@ -8,11 +8,14 @@ import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.SnapshotFile;
 import com.hexmoor.server.storage.archive.ArchiveCache;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
 import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -52,6 +55,12 @@ final class SegmentStore {
 
     /** The numbers of the sealed segments whose local files need a repair. */
     final ConcurrentSkipListSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
+
+    /** The numbers of the sealed segments that the {@link SegmentComparer} must compare until a majority decides. */
+    final ConcurrentSkipListSet<Long> suspectNumbers = new ConcurrentSkipListSet<>();
+
+    /** For each segment whose local file was outvoted, the hash that its replacement must have. */
+    final Map<Long, ArchiveReceipts.Hash> agreedHashes = new ConcurrentHashMap<>();
 
     // Only the node thread writes these. Each is a prefix of the one before.
     volatile SegmentPrefix sealed = SegmentPrefix.EMPTY;
@@ -239,6 +248,13 @@ final class SegmentStore {
         return new HistoryUnavailableException(damage);
     }
 
+    /** Makes a sealed segment count as damaged until its file has agreedHash. */
+    void rejectSegment(long number, ArchiveReceipts.Hash agreedHash) {
+        agreedHashes.put(number, agreedHash);
+        evictSegment(number);
+        damagedNumbers.add(number);
+    }
+
     /** Returns the marks that are stored with a segment; none if they are lost, which only makes replies longer. */
     MarkList readMarks(long number) {
         synchronized (this) {
@@ -366,6 +382,9 @@ final class SegmentStore {
     private SharedFile openVerifiedFile(long number) {
         // Read first, because the file is rewritten before it counts as sealed.
         boolean isSealed = number < sealed.segmentCount();
+        if (agreedHashes.containsKey(number) && number >= deleted.segmentCount()) {
+            throw new CorruptDataException("the file of segment=" + number + " differs from that of other replicas");
+        }
         try (SharedFile shared = openFile(number, HistoryFormat.SEGMENT_SUFFIX)) {
             SegmentFooter footer = SegmentFooter.read(shared.file, shared.path, number);
             if (isSealed) {

@@ -24,6 +24,7 @@ final class SegmentUploader {
     private final SegmentStore store;
     private final HistoryMaintenance.SummaryBuilder summaryBuilder;
     private final BackgroundQueue queue;
+    private final CopiedSegments copies;
 
     /** The segments that some replica has uploaded, confirmed or not. */
     private SegmentPrefix uploaded;
@@ -45,7 +46,12 @@ final class SegmentUploader {
 
     private boolean wasIdle = true;
 
-    SegmentUploader(ArchiveContext context, HistoryMaintenance.SummaryBuilder summaryBuilder, BackgroundQueue queue) {
+    SegmentUploader(
+            ArchiveContext context,
+            HistoryMaintenance.SummaryBuilder summaryBuilder,
+            BackgroundQueue queue,
+            CopiedSegments copies) {
+        this.copies = copies;
         this.context = context;
         this.summaryBuilder = summaryBuilder;
         this.queue = queue;
@@ -172,21 +178,25 @@ final class SegmentUploader {
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {
         return store.readSegment(number, segment -> {
             DiskFile file = segment.shared().file;
-            ArchiveReceipts.State state = context.receipts.advance(getKey(number), file, hasVote, () -> {
-                if (mayUpload) {
-                    segment.verifyBlocks();
-                    context.uploadMarks(number);
-                    uploadSummary(scanner, number);
-                }
-                return mayUpload;
-            });
+            ArchiveReceipts.State state =
+                    context.receipts.advance(getKey(number), file, hasVote && !copies.contains(number), () -> {
+                        if (mayUpload) {
+                            segment.verifyBlocks();
+                            context.uploadMarks(number);
+                            uploadSummary(scanner, number);
+                        }
+                        return mayUpload;
+                    });
             if (state == ArchiveReceipts.State.PENDING && number < agreedCount && mayUpload) {
                 segment.verifyBlocks();
                 state = context.receipts.verify(getKey(number), file) ? ArchiveReceipts.State.CONFIRMED : state;
             }
             switch (state) {
                 // Local damage, which a repair resolves, is the likely cause.
-                case CONFLICT -> segment.verifyBlocks();
+                case CONFLICT -> {
+                    segment.verifyBlocks();
+                    store.suspectNumbers.add(number);
+                }
                 // Its pages are better used for new writes.
                 case CONFIRMED -> file.evict(0, file.getSize());
                 case PENDING -> {}

@@ -68,13 +68,15 @@ class HistoryArchiveTest {
     }
 
     @Test
-    void divergedUploaderIsOverruledAndDeletesNothing() {
+    void divergedUploaderIsOverruledAndDeletesOnlyRepairedSegments() {
         var replicas = new ArchivingReplicas(3, KEEP_NOTHING);
         replicas.append(0, LAST_POSITION, Outcome.EXPIRED);
         fill(replicas);
         assertThat(replicas.listLocalSegments(1)).hasSize(1);
         assertThat(replicas.countRecords(1, 1)).isEqualTo(LAST_POSITION);
-        assertThat(replicas.listLocalSegments(0)).hasSize(SEGMENT_COUNT + 1);
+        assertThat(replicas.readMetric(0, "replica_segment_repairs_total")).isEqualTo(SEGMENT_COUNT);
+        assertThat(replicas.readMetric(1, "replica_segment_repairs_total")).isZero();
+        assertThat(replicas.listLocalSegments(0)).hasSize(1);
         assertThat(replicas.cluster.getLogEvents()).map(LogEvent::name).contains("archive_conflict");
     }
 

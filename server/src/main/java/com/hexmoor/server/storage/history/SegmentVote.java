@@ -1,0 +1,70 @@
+package com.hexmoor.server.storage.history;
+
+import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.storage.archive.ArchiveReceipts;
+import com.hexmoor.server.storage.archive.ArchiveReceipts.Hash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica has as a sealed segment.
+ *
+ * @param hash null if the replica has deleted the file, and so relies on the archive's receipt
+ * @param isCopied see {@link CopiedSegments}
+ */
+record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
+    /** Reads the files, and omits the segments that are unsealed or damaged. It blocks. */
+    static List<SegmentVote> readVotes(SegmentStore store, CopiedSegments copies, List<Long> numbers) {
+        return numbers.stream()
+                .flatMap(number -> Stream.ofNullable(readVote(store, copies, number)))
+                .toList();
+    }
+
+    private static @Nullable SegmentVote readVote(SegmentStore store, CopiedSegments copies, long number) {
+        if (number < store.deleted.segmentCount()) {
+            return new SegmentVote(number, null, false);
+        }
+        if (number >= store.sealed.segmentCount()) {
+            return null;
+        }
+        // A cached handle may be of a file that has been replaced.
+        store.evictSegment(number);
+        try {
+            return store.readSegment(number, segment -> {
+                segment.verifyBlocks();
+                Hash hash = ArchiveReceipts.hashFile(segment.shared().path, segment.shared().file);
+                return new SegmentVote(number, hash, copies.contains(number));
+            });
+        } catch (HistoryUnavailableException damaged) {
+            return null;
+        }
+    }
+
+    /** Returns whether both replicas have the file, with different content. */
+    boolean contradicts(SegmentVote other) {
+        return number == other.number && hash != null && other.hash != null && !hash.equals(other.hash);
+    }
+
+    static ByteWriter encodeVotes(List<SegmentVote> votes, ByteWriter out) {
+        for (SegmentVote vote : votes) {
+            out.writeVarint(vote.number).writeBoolean(vote.isCopied).writeBoolean(vote.hash != null);
+            if (vote.hash != null) {
+                vote.hash.encode(out);
+            }
+        }
+        return out;
+    }
+
+    static List<SegmentVote> decodeVotes(ByteReader in) {
+        var votes = new ArrayList<SegmentVote>();
+        while (in.hasRemaining()) {
+            long number = in.readVarint();
+            boolean isCopied = in.readBoolean();
+            votes.add(new SegmentVote(number, in.readBoolean() ? Hash.decode(in) : null, isCopied));
+        }
+        return votes;
+    }
+}
