@@ -40,7 +40,19 @@ After the second, on real processes with an opening altered in one journal and f
 **Tests.** `DivergencePropagationTest`; in `DivergedReplicaTest`, `copyOfADivergedReplicaDoesNotOutvoteACorrectOne`, `copyOfAWrongOutcomeDoesNotOutvoteACorrectReplica`, `copyOfADivergedReplicaConfirmsNoCommonCheckpoint`, `laggingReplicasCopyNoSnapshotOfTheLoneSurvivor`
 and `confirmedCopyOutvotesItsSourceAfterALaterDivergence`; `ClusterStatusTest`.
 
+## Restarts of the relays
+
+The checksums were only in memory, so a restart of two zones' relays left the tie undecided. A relay now writes them to a file once a second, and also keeps them when it skips a part of the log.
+
+A stored checksum may be of another log, after the sequencers have lost their disks or were rolled back, and would then make every replica rebuild. A log has an id only with an archive. So each checksum names the position and time of its last operation,
+and a stored one counts against a history only if that has the same.
+
+**Cost.** Each relay writes up to 20 KB for each ledger once a second, in the background and without a sync. The checksums' messages, which are new in protocol version 4, have two more fields.
+
+**Tests.** In `DivergencePropagationTest`: `alteredRecordIsFoundAfterTheRelaysHaveRestarted`, `storedChecksumsOfAnotherLogMakeNoCorrectReplicaRebuild` and `relayWithADamagedChecksumFileServes`.
+
 ## Why it stays open
 
-If two zones' relays restart between the alteration and the comparison, nothing but the two histories knows the record. No replica is outvoted, and `status` reports the differing hashes, but the altered
-copies go on answering. Only the last option above would decide that tie. `DivergencePropagationTest.alteredRecordIsFoundAfterTheRelaysHaveRestarted` is the expected failure.
+The file was the attempt, and it covers restarts. Two zones' relays can still lack a record's checksum: they were down when it was sequenced, stopped before their next write, or have lost the file. Nothing but the two histories then knows the record.
+No replica is outvoted, and `status` reports the differing hashes, but the altered copies go on answering. Only the last option above would decide every such tie.
+`DivergencePropagationTest.alteredRecordIsFoundAfterTheRelaysHaveLostTheirDisks` is the expected failure.

@@ -25,6 +25,7 @@ public final class RelayNode implements Node {
     private final LogSubscription log;
     private final MessageAssembler assembler;
     private final Gateways gateways;
+    private final InputChecksumFile checksumFile;
     private FeedServer server;
 
     /** Whether server follows the log; until the first batch arrives, it is a placeholder at the log's start. */
@@ -42,6 +43,7 @@ public final class RelayNode implements Node {
             log.requireLedgers(ledgers);
         });
         gateways = context.gateways();
+        checksumFile = new InputChecksumFile(runtime);
         server = new FeedServer(context, LogCursor.START);
         runtime.registerMetric("hexmoor_relay_position", "The last position sliced.", this::getPosition);
         runtime.registerMetric(
@@ -126,6 +128,7 @@ public final class RelayNode implements Node {
         context.ticks().updateLoad(nowNanos);
         if (following) {
             deadline = Math.min(deadline, server.advance(nowNanos));
+            checksumFile.doWork(server.peers, getPosition(), nowNanos);
         }
         deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
         deadline = Math.min(deadline, sendToGateways(nowNanos));

@@ -4,19 +4,34 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import java.util.zip.CRC32C;
 
-/** The CRC-32C of one ledger's operations in (afterPosition, endPosition], encoded as the items of one {@link Slice}. */
-public record InputChecksum(long afterPosition, long endPosition, int value) {
+/**
+ * The CRC-32C of one ledger's operations in (afterPosition, endPosition], encoded as the items of one {@link Slice}.
+ *
+ * @param lastPosition of the last operation, or afterPosition if there is none
+ * @param lastTimeMillis the batch time of that operation, or -1
+ */
+public record InputChecksum(long afterPosition, long endPosition, int value, long lastPosition, long lastTimeMillis) {
     /** The first protocol version with the feed sections that request and carry these. */
     public static final int PROTOCOL_VERSION = 4;
 
-    public static final int MAX_ENCODED_BYTES = 24;
+    public static final int MAX_ENCODED_BYTES = 44;
+
+    /** Returns whether both end with an operation of one position and time, which shows that they are of the same log. */
+    public boolean hasSameLastOperation(InputChecksum other) {
+        return lastPosition == other.lastPosition && lastTimeMillis == other.lastTimeMillis;
+    }
 
     public ByteWriter encode(ByteWriter out) {
-        return out.writeVarint(afterPosition).writeVarint(endPosition).writeInt(value);
+        return out.writeVarint(afterPosition)
+                .writeVarint(endPosition)
+                .writeInt(value)
+                .writeVarint(lastPosition)
+                .writeSignedVarint(lastTimeMillis);
     }
 
     public static InputChecksum decode(ByteReader in) {
-        return new InputChecksum(in.readVarint(), in.readVarint(), in.readInt());
+        return new InputChecksum(
+                in.readVarint(), in.readVarint(), in.readInt(), in.readVarint(), in.readSignedVarint());
     }
 
     /** The result does not depend on how the operations are divided into runs. */
@@ -51,7 +66,8 @@ public record InputChecksum(long afterPosition, long endPosition, int value) {
 
         /** Every operation through endPosition must have been added. More may be added afterwards. */
         public InputChecksum buildChecksum(long endPosition) {
-            return new InputChecksum(afterPosition, endPosition, (int) checksum.getValue());
+            return new InputChecksum(
+                    afterPosition, endPosition, (int) checksum.getValue(), lastPosition, lastTimeMillis);
         }
 
         private ByteWriter startHeader(long position, long timeMillis) {

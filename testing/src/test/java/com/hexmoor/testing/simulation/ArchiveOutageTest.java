@@ -29,6 +29,8 @@ class ArchiveOutageTest {
 
     @Test
     void statusWarnsForTheLengthOfAnArchiveOutage() {
+        // The lag must start with the outage, and not with the setup, whose upload has a random delay.
+        assertThat(collectWarningsAfter(0, 20)).isEmpty();
         assertThat(collectWarningsAfter(1, 58)).isEmpty();
         assertThat(collectWarningsAfter(1, 4)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));
         assertThat(collectWarningsAfter(1, 68)).anyMatch(warning -> warning.matches("the archive lags.*: USD"));

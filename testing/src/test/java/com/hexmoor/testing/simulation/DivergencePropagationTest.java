@@ -12,11 +12,13 @@ import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.storage.AccountTable;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Siblings catch up from one diverged USD replica. */
 class DivergencePropagationTest {
     private static final String PROMISE = "the correct state replaces the diverged one";
+    private static final String CHECKSUM_PATH = "relay/input-checksums";
 
     @Test
     void twoCopiesOfADivergedReplicaDoNotOutvoteACorrectOne() {
@@ -124,8 +126,8 @@ class DivergencePropagationTest {
     }
 
     @Test
-    void fetchedRecordOutvotesNobodyAfterTheRelaysHaveRestarted() {
-        DamageCluster cluster = spreadRecordAfterRelayRestarts();
+    void fetchedRecordOutvotesNobodyAfterTheRelaysHaveLostTheirDisks() {
+        DamageCluster cluster = spreadRecordAfterRelayRestarts(DamageCluster::restartWithEmptyDisk);
         cluster.runFor(60);
         cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
 
@@ -136,9 +138,44 @@ class DivergencePropagationTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void alteredRecordIsFoundAfterTheRelaysHaveRestarted() {
-        requireCorrectBalances(spreadRecordAfterRelayRestarts());
+        requireCorrectBalances(
+                spreadRecordAfterRelayRestarts((cluster, relay) -> cluster.restartMachine(relay, _ -> {})));
+    }
+
+    @Test
+    @ExpectedFailure(PROMISE)
+    void alteredRecordIsFoundAfterTheRelaysHaveLostTheirDisks() {
+        requireCorrectBalances(spreadRecordAfterRelayRestarts(DamageCluster::restartWithEmptyDisk));
+    }
+
+    @Test
+    void storedChecksumsOfAnotherLogMakeNoCorrectReplicaRebuild() {
+        var earlier = new DamageCluster(Map.of());
+        earlier.commitTransfers("USD", 100);
+        DamageCluster cluster = startWithAlteredRecord();
+        for (SimulatedMachine relay : findRelays(cluster)) {
+            SimulatedDisk earlierDisk = earlier.context
+                    .getCluster()
+                    .getMachine(relay.getConfig().index())
+                    .getDisk();
+            cluster.restartMachine(relay, disk -> disk.replaceFile(CHECKSUM_PATH, earlierDisk.readFile(CHECKSUM_PATH)));
+        }
+        cluster.runFor(60);
+        cluster.replicas.forEach(machine -> requireNoRebuild(cluster, machine));
+    }
+
+    @Test
+    void relayWithADamagedChecksumFileServes() {
+        var cluster = new DamageCluster(Map.of());
+        cluster.commitTransfers("USD", 100);
+        findRelays(cluster).forEach(relay -> cluster.restartMachine(relay, disk -> disk.flipBit(CHECKSUM_PATH, 10, 0)));
+        cluster.runFor(5);
+        cluster.commitTransfers("USD", 100);
+        assertThat(findRelays(cluster))
+                .allMatch(relay ->
+                        cluster.findEvents(relay, "input_checksums_failed").size() == 1);
+        cluster.auditCluster();
     }
 
     private static void checkSnapshotCopies(int copyCount) {
@@ -198,11 +235,12 @@ class DivergencePropagationTest {
         return cluster;
     }
 
-    private static DamageCluster spreadRecordAfterRelayRestarts() {
+    private static DamageCluster spreadRecordAfterRelayRestarts(
+            BiConsumer<DamageCluster, SimulatedMachine> restartRelay) {
         DamageCluster cluster = startWithAlteredRecord();
         SimulatedMachine lagging = cluster.replicas.getLast();
         cluster.replicas.get(1).crash();
-        findRelays(cluster).forEach(relay -> cluster.restartMachine(relay, _ -> {}));
+        findRelays(cluster).forEach(relay -> restartRelay.accept(cluster, relay));
         lagging.start(NodeFactory::createNode);
         cluster.waitUntilReady(lagging);
         cluster.restartMachine(lagging, SimulatedDisk::losePower);

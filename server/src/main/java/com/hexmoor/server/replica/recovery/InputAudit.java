@@ -35,10 +35,13 @@ public final class InputAudit {
     /** Every operation in verified equals the relay's. mismatch is a range on local disk that differs. */
     private record ZoneResult(Range verified, @Nullable Range mismatch) {}
 
+    /** The first earlierCount of checksums are from the relay's earlier runs, which may have followed another log. */
+    private record RelayChecksums(int earlierCount, List<InputChecksum> checksums) {}
+
     private final NodeRuntime runtime;
     private final History history;
     private final BackgroundQueue queue;
-    private final Map<Integer, List<InputChecksum>> uncheckedByZone = new TreeMap<>();
+    private final Map<Integer, RelayChecksums> uncheckedByZone = new TreeMap<>();
     private final Map<Integer, ZoneResult> resultsByZone = new TreeMap<>();
 
     /** By node index: the ranges of the last request of each relay and sibling, and of this node. */
@@ -61,11 +64,13 @@ public final class InputAudit {
     /** Handles INPUT_CHECKSUMS. An unfinished comparison is not replaced, or a slow replica would complete none. */
     public void onRelayChecksums(int relay, ByteReader message) {
         int zone = runtime.getCluster().nodes().get(relay).zone();
+        int earlierCount = message.readVarintAsInt();
         var expected = new ArrayList<InputChecksum>();
         while (message.hasRemaining()) {
             expected.add(InputChecksum.decode(message));
         }
-        if (!expected.isEmpty() && uncheckedByZone.putIfAbsent(zone, expected) == null) {
+        if (!expected.isEmpty()
+                && uncheckedByZone.putIfAbsent(zone, new RelayChecksums(earlierCount, expected)) == null) {
             requestRanges(relay, expected.stream().map(Range::new).toList());
         }
     }
@@ -137,20 +142,27 @@ public final class InputAudit {
         return builder.buildChecksum(range.endPosition);
     }
 
-    /** Returns false if a range of expected is still unread. */
-    private boolean tryCompare(int zone, List<InputChecksum> expected) {
+    /** Returns false if a range of received is still unread. */
+    private boolean tryCompare(int zone, RelayChecksums received) {
+        List<InputChecksum> expected = received.checksums;
         if (expected.reversed().stream().map(Range::new).anyMatch(unreadRanges::contains)) {
             return false;
         }
         long verifiedAfterPosition = expected.getFirst().afterPosition();
         Range mismatch = null;
-        for (InputChecksum checksum : expected) {
+        for (int index = 0; index < expected.size(); index++) {
+            InputChecksum checksum = expected.get(index);
             var range = new Range(checksum);
+            if (index > 0 && range.afterPosition > expected.get(index - 1).endPosition()) {
+                verifiedAfterPosition = range.afterPosition;
+            }
             InputChecksum own = ownChecksums.get(range);
             if (!checksum.equals(own)) {
-                verifiedAfterPosition = range.endPosition;
+                verifiedAfterPosition = Math.max(verifiedAfterPosition, range.endPosition);
+                boolean isSameLog =
+                        own != null && (index >= received.earlierCount || own.hasSameLastOperation(checksum));
                 // A rebuild would not correct a record that only the archive has.
-                mismatch = own != null && range.afterPosition >= history.getLocalPosition() ? range : mismatch;
+                mismatch = isSameLog && range.afterPosition >= history.getLocalPosition() ? range : mismatch;
             }
         }
         resultsByZone.put(
