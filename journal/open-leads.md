@@ -7,8 +7,8 @@ Bugs that a test shows are in the [known issues](../README.md#known-issues).
 
 | Where | Lead |
 |---|---|
-| Votes of replicas | A wrong FX outcome that is taken from a diverged sibling may count as a second vote. |
 | Archived summaries | While a replica with an altered segment and a correct one both upload, the wrong summary may be the last one written, and outlast the segment's confirmation. |
+| Outcomes through a relay | A relay may pass one replica's wrong FX outcome on to a sibling, which would then count as a second vote. |
 
 ## Possible crash or hang
 

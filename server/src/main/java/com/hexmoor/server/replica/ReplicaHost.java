@@ -182,7 +182,7 @@ final class ReplicaHost {
             if (conflicts.isOutvoted(nowNanos)) {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
-            confirmation.doWork(nowNanos, current.inputAudit);
+            confirmation.doWork(nowNanos, current.inputAudit, current.getHistory(), current.getDecidedPosition());
             if (current.hasUnconfirmedSnapshot != confirmation.isPending()) {
                 current.hasUnconfirmedSnapshot = confirmation.isPending();
                 current.maintenance.setHasVote(!confirmation.isPending());
@@ -238,6 +238,9 @@ final class ReplicaHost {
 
     /** Handles a message of type whose ledger has been read. */
     void onMessage(Link link, int type, ByteReader message, long nowNanos) {
+        if (type == MessageType.OUTCOMES && confirmation.acceptOutcomes(message)) {
+            return;
+        }
         if (replica == null && type == MessageType.OUTCOMES) {
             conflicts.onOutcomes(link.getPeer(), message, nowNanos);
         } else if (replica == null && type == MessageType.POSITION) {
@@ -247,7 +250,7 @@ final class ReplicaHost {
             switch (type) {
                 case MessageType.OUTCOME_CONFLICT -> conflicts.onVotes(link.getPeer(), message, nowNanos);
                 case MessageType.FETCH_OUTCOMES -> current.outcomeServer.onFetchOutcomes(link, message);
-                case MessageType.OUTCOMES -> current.repair.onOutcomes(message, nowNanos);
+                case MessageType.OUTCOMES -> onOutcomes(link.getPeer(), message, nowNanos);
                 case MessageType.FETCH_HISTORY -> current.onFetchHistory(link, message);
                 case MessageType.HISTORY -> onHistory(link, HistoryPiece.decode(message), nowNanos);
                 case MessageType.FETCH_POSITION -> onFetchPosition(link, message);
@@ -276,6 +279,17 @@ final class ReplicaHost {
                 default -> throw new IllegalStateException("unexpected message type=" + type);
             }
         });
+    }
+
+    private void onOutcomes(int node, ByteReader message, long nowNanos) {
+        Replica current = getReplica();
+        long afterPosition = current.getDecidedPosition();
+        long undecidedCount = current.engine.getUndecidedCount();
+        current.repair.onOutcomes(message, nowNanos);
+        if (current.engine.getUndecidedCount() < undecidedCount
+                && runtime.getCluster().nodes().get(node).ledgers().contains(ledger)) {
+            confirmation.onOutcomesAdopted(node, afterPosition, current.getExecutedPosition());
+        }
     }
 
     private void onHistory(Link link, HistoryPiece piece, long nowNanos) {

@@ -1,11 +1,13 @@
 package com.hexmoor.server.replica.recovery;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.config.NodeConfig;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
+import com.hexmoor.server.storage.history.History;
 import com.hexmoor.server.wire.InputChecksum;
 import com.hexmoor.server.wire.MessageType;
 import com.hexmoor.server.wire.ReplicaReport;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a replica's vote while its state may repeat a sibling's error, because the two would outvote a correct replica.
- * That is so after it has copied a sibling's snapshot, or fetched operations from a sibling's history. Meanwhile the replica
+ * That is so after it has copied a sibling's snapshot, or taken operations or outcomes from a sibling. Meanwhile the replica
  * compares its hashes with its siblings' itself. docs/recovery.md has the rules.
  */
 public final class CopyConfirmation {
@@ -48,6 +50,7 @@ public final class CopyConfirmation {
     private final int ledger;
     private final ReplicaDirectory directory;
     private final PeerLinks peers;
+    private final OutcomeAudit outcomeAudit;
     private final Map<Integer, Comparison> comparisonsByNode = new TreeMap<>();
 
     /** The node indexes of the siblings from which this process has fetched unconfirmed operations. */
@@ -57,6 +60,9 @@ public final class CopyConfirmation {
 
     /** Includes every unconfirmed operation that was fetched; null if there is none. */
     private InputAudit.@Nullable Range fetchedRange;
+
+    /** Whether the operations in fetchedRange are verified, so that only their outcomes remain. */
+    private boolean isAuditingOutcomes;
 
     private boolean hasOutcomeConflict;
     private boolean wasSnapshotContradicted;
@@ -68,10 +74,13 @@ public final class CopyConfirmation {
         this.ledger = ledger;
         this.directory = directory;
         this.peers = peers;
+        outcomeAudit = new OutcomeAudit(runtime, ledger, peers);
     }
 
     public void onReplicaOpened(long historyEndPosition) {
         comparisonsByNode.clear();
+        outcomeAudit.resetProgress();
+        isAuditingOutcomes = false;
         sourceNode = directory.findUnconfirmedSource();
         long afterPosition = directory.findFetchedInput().orElse(Long.MAX_VALUE);
         fetchedRange =
@@ -90,6 +99,25 @@ public final class CopyConfirmation {
         fetchedRange =
                 new InputAudit.Range(fetchedRange == null ? afterPosition : fetchedRange.afterPosition(), endPosition);
         checksumRequestNanos = runtime.getNanoTime() + HASH_TIMEOUT_NANOS;
+        historySources.set(node);
+        isAuditingOutcomes = false;
+        comparisonsByNode.clear();
+    }
+
+    /** Must follow the decision of operations in (afterPosition, endPosition] by a reply of the sibling node. */
+    public void onOutcomesAdopted(int node, long afterPosition, long endPosition) {
+        InputAudit.Range earlier = fetchedRange;
+        if (earlier == null || afterPosition < earlier.afterPosition()) {
+            directory.markFetchedInput(afterPosition);
+        }
+        fetchedRange = earlier == null
+                ? new InputAudit.Range(afterPosition, endPosition)
+                : new InputAudit.Range(
+                        Math.min(afterPosition, earlier.afterPosition()), Math.max(endPosition, earlier.endPosition()));
+        if (earlier == null) {
+            isAuditingOutcomes = sourceNode.isEmpty();
+            checksumRequestNanos = Long.MAX_VALUE;
+        }
         historySources.set(node);
         comparisonsByNode.clear();
     }
@@ -132,16 +160,30 @@ public final class CopyConfirmation {
     }
 
     /** The node's reports call this often enough, so it returns no deadline. */
-    public void doWork(long nowNanos, InputAudit audit) {
+    public void doWork(long nowNanos, InputAudit audit, History history, long decidedPosition) {
+        boolean isVerified = isAuditingOutcomes
+                && fetchedRange != null
+                && outcomeAudit.pollVerification(fetchedRange, history, decidedPosition, nowNanos);
         if (!isPending() || nowNanos < nextPollNanos) {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        if (sourceNode.isEmpty() && fetchedRange != null && isInputVerified(fetchedRange, audit)) {
+        if (isVerified) {
             confirmState();
-        } else {
-            listSiblings().forEach(this::requestStatus);
+            return;
         }
+        isAuditingOutcomes = isAuditingOutcomes
+                || (sourceNode.isEmpty() && fetchedRange != null && isInputVerified(fetchedRange, audit));
+        listSiblings().forEach(this::requestStatus);
+    }
+
+    /** Handles the body of an OUTCOMES message, and returns false instead if it answers another request. */
+    public boolean acceptOutcomes(ByteReader message) {
+        boolean isReply = OutcomeAudit.isReply(message);
+        if (isReply) {
+            outcomeAudit.onOutcomes(message);
+        }
+        return isReply;
     }
 
     /** Throws {@link CorruptDataException} if the replica must rebuild. A confirmation must be pending. */

@@ -217,11 +217,23 @@ public final class OutcomeRepair {
                         ? SiblingPositions.findSiblings(runtime, ledger)
                         : runtime.getCluster().findReplicas(targetLedger),
                 roundCount);
+        sendRequests(runtime, peers, replicas, targetLedger, ledger, positions, nowNanos);
+    }
+
+    /** Sends FETCH_OUTCOMES for the ascending positions to replicas of targetLedger, unless their links are congested. */
+    static void sendRequests(
+            NodeRuntime runtime,
+            PeerLinks peers,
+            List<NodeConfig> replicas,
+            int targetLedger,
+            int replyLedger,
+            LongArrayList positions,
+            long sendNanos) {
         int splitBytes = OutcomeServer.getSplitBytes(runtime.getMaxMessageBytes());
         var request = new ByteWriter();
         for (int index = 0; index < positions.size(); ) {
             request.clear().writeByte(MessageType.FETCH_OUTCOMES).writeVarint(targetLedger);
-            request.writeVarint(ledger).writeVarint(nowNanos);
+            request.writeVarint(replyLedger).writeVarint(sendNanos);
             for (long lastPosition = 0; index < positions.size() && request.getLength() < splitBytes; index++) {
                 request.writeVarint(positions.getLong(index) - lastPosition);
                 lastPosition = positions.getLong(index);

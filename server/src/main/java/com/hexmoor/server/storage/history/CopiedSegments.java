@@ -18,6 +18,9 @@ final class CopiedSegments {
     /** The sealed ones that have never been compared. */
     final NavigableSet<Long> uncomparedNumbers = new TreeSet<>();
 
+    /** See {@link HistoryMaintenance#setHasVote}. */
+    volatile boolean isReplicaConfirmed = true;
+
     private final SegmentStore store;
     private final NavigableSet<Long> sealedNumbers = new ConcurrentSkipListSet<>();
 
@@ -37,6 +40,11 @@ final class CopiedSegments {
     /** Any thread may call it. */
     boolean contains(long number) {
         return number >= nextNumber || sealedNumbers.contains(number);
+    }
+
+    /** Any thread may call it. */
+    boolean hasVote(long number) {
+        return isReplicaConfirmed && !contains(number);
     }
 
     /** Adds the segments from firstNumber through the one that will hold copiedPosition. */

@@ -101,11 +101,9 @@ public final class HistoryMaintenance {
         return Math.min(deadline, fetcher.doWork(nowNanos));
     }
 
-    /** Sets whether this replica's state is independent of its siblings', so that its segments count toward a receipt. */
+    /** Sets whether this replica's state is independent of its siblings', so that its segments can have a vote. */
     public void setHasVote(boolean hasVote) {
-        if (archiveJobs != null) {
-            archiveJobs.segments.hasVote = hasVote;
-        }
+        copies.isReplicaConfirmed = hasVote;
     }
 
     /** Records durably that the whole history may be a sibling's snapshot. */

@@ -32,9 +32,6 @@ final class SegmentUploader {
     /** The segments that this replica has seen confirmed. It confirms them again alone, as its siblings may have deleted them. */
     private volatile long agreedCount;
 
-    /** See {@link HistoryMaintenance#setHasVote}. */
-    volatile boolean hasVote = true;
-
     /** When no segment waited, or the last one was confirmed. */
     private long lastProgressNanos;
 
@@ -178,15 +175,14 @@ final class SegmentUploader {
     private ArchiveReceipts.State advanceReceipt(HistoryScanner scanner, long number, boolean mayUpload) {
         return store.readSegment(number, segment -> {
             DiskFile file = segment.shared().file;
-            ArchiveReceipts.State state =
-                    context.receipts.advance(getKey(number), file, hasVote && !copies.contains(number), () -> {
-                        if (mayUpload) {
-                            segment.verifyBlocks();
-                            context.uploadMarks(number);
-                            uploadSummary(scanner, number);
-                        }
-                        return mayUpload;
-                    });
+            ArchiveReceipts.State state = context.receipts.advance(getKey(number), file, copies.hasVote(number), () -> {
+                if (mayUpload) {
+                    segment.verifyBlocks();
+                    context.uploadMarks(number);
+                    uploadSummary(scanner, number);
+                }
+                return mayUpload;
+            });
             if (state == ArchiveReceipts.State.PENDING && number < agreedCount && mayUpload) {
                 segment.verifyBlocks();
                 state = context.receipts.verify(getKey(number), file) ? ArchiveReceipts.State.CONFIRMED : state;

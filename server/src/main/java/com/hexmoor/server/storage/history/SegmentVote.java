@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one replica has as a sealed segment.
  *
  * @param hash null if the replica has deleted the file, and so relies on the archive's receipt
- * @param isCopied see {@link CopiedSegments}
+ * @param isCopied whether the file may repeat a sibling's error; see {@link CopiedSegments#hasVote}
  */
 record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
     /** Reads the files, and omits the segments that are unsealed or damaged. It blocks. */
@@ -36,7 +36,7 @@ record SegmentVote(long number, @Nullable Hash hash, boolean isCopied) {
             return store.readSegment(number, segment -> {
                 segment.verifyBlocks();
                 Hash hash = ArchiveReceipts.hashFile(segment.shared().path, segment.shared().file);
-                return new SegmentVote(number, hash, copies.contains(number));
+                return new SegmentVote(number, hash, !copies.hasVote(number));
             });
         } catch (HistoryUnavailableException damaged) {
             return null;
