@@ -72,7 +72,7 @@ final class Replica implements ReplicaView {
     final @Nullable RestoreLoader restore;
 
     /** Such a replica and its source would confirm each other's common checkpoints. */
-    boolean hasUnconfirmedSnapshot;
+    boolean isUnconfirmed;
 
     private long durablePosition;
     private boolean syncing;
@@ -218,9 +218,7 @@ final class Replica implements ReplicaView {
                     deadline,
                     backups.doWork(
                             nowNanos,
-                            !diskFull
-                                    && !hasUnconfirmedSnapshot
-                                    && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
+                            !diskFull && !isUnconfirmed && (isMigrating || (!isRecovering() && !catchUp.isActive()))));
         }
         deadline = Math.min(deadline, queries.doWork(nowNanos));
         deadline = Math.min(deadline, repair.doWork(nowNanos));

@@ -183,8 +183,8 @@ final class ReplicaHost {
                 throw new CorruptDataException(OUTVOTED_CAUSE);
             }
             confirmation.doWork(nowNanos, current.inputAudit, current.getHistory(), current.getDecidedPosition());
-            if (current.hasUnconfirmedSnapshot != confirmation.isPending()) {
-                current.hasUnconfirmedSnapshot = confirmation.isPending();
+            if (current.isUnconfirmed != confirmation.isPending()) {
+                current.isUnconfirmed = confirmation.isPending();
                 current.maintenance.setHasVote(!confirmation.isPending());
             }
             hasReachedTarget |= current.getDurablePosition() >= durabilityTarget.getPosition();
