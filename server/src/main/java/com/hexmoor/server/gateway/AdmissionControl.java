@@ -305,7 +305,7 @@ final class AdmissionControl {
         }
         isSequencerSlow = sequencer.getUnplacedAgeNanos(nowNanos) / GatewaySettings.NANOS_PER_MILLI
                 > settings.targetDelayMillis() + (long) maxBacklogMillis;
-        window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
+        long expiredCost = window.advanceTime(nowNanos, elapsedNanos, maxBacklogMillis);
         runtime.reportContention(window.getContention());
         double laggingLimit = secondReplica.updateRate(window.getAdmittedCost(), maxLagMillis, nowNanos, elapsedNanos)
                 * window.getMeanLatencyNanos()
@@ -316,6 +316,7 @@ final class AdmissionControl {
             gate.unreportedBytes.removeReported(
                     gate.credit.isKnown() ? gate.credit.position() : Long.MAX_VALUE, nowNanos);
             creditRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
+            gate.updateExpiredBytes(expiredCost);
             double limit = window.computeLimit(gate.backlogMillis);
             gate.costLimit = allowance
                     + (gate.lagMillis > SecondReplicaLimit.MIN_LAG_MILLIS ? Math.min(limit, laggingLimit) : limit);

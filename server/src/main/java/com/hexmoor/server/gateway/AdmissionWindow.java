@@ -169,8 +169,8 @@ final class AdmissionWindow {
         }
     }
 
-    /** Updates the means, and expires charges. maxBacklogMillis is the longest backlog of any ledger. */
-    void advanceTime(long nowNanos, long elapsedNanos, int maxBacklogMillis) {
+    /** Updates the means, expires charges and returns their cost. maxBacklogMillis is the longest backlog of any ledger. */
+    long advanceTime(long nowNanos, long elapsedNanos, int maxBacklogMillis) {
         double elapsedMillis = elapsedNanos / 1e6;
         // Idle time says nothing about the cluster, and would restart the window's growth at each burst.
         double weight = hadCostInFlight || completedCost > 0 ? elapsedMillis / (smoothingMillis + elapsedMillis) : 0;
@@ -189,13 +189,16 @@ final class AdmissionWindow {
         double growthPerSecond = Math.max(-1, 1 - maxBacklogMillis / (2.0 * targetDelayMillis));
         minCost = Math.clamp(minCost * (1 + growthPerSecond * elapsedMillis / 1000), initialCost / 8, initialCost);
         long timeoutNanos = (CHARGE_TIMEOUT_MILLIS + 2L * maxBacklogMillis) * GatewaySettings.NANOS_PER_MILLI;
+        long expiredCost = 0;
         while (!charges.isEmpty() && nowNanos - charges.getFirst().startNanos >= timeoutNanos) {
             Charge charge = charges.removeFirst();
             charge.operationCount = 0;
             // Nothing was completed, so the expiry must not open the window by as much.
             meanCostInFlight = Math.max(0, meanCostInFlight - charge.cost);
+            expiredCost += charge.cost;
             changeCost(charge, -charge.cost);
         }
+        return expiredCost;
     }
 
     /**

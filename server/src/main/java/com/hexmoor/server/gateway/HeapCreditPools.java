@@ -34,7 +34,7 @@ final class HeapCreditPools {
                 .toArray(LedgerGate[][][]::new);
     }
 
-    /** Returns whether ledger may take another operation. No ledger is charged more than maxUnansweredBytes. */
+    /** Returns whether ledger may take another operation. No ledger is charged more than maxUnansweredBytes and its expiredBytes. */
     boolean hasCredit(int ledger, long maxUnansweredBytes) {
         if (computePooledBytes(gates[ledger], maxUnansweredBytes) == 0) {
             return true;
@@ -55,7 +55,9 @@ final class HeapCreditPools {
 
     /** Returns what gate uses beyond the half of its credit that it keeps, as if every gateway used as much. */
     private long computePooledBytes(LedgerGate gate, long maxUnansweredBytes) {
-        long usedBytes = Math.min(gate.unreportedBytes.getCount(), maxUnansweredBytes) * gatewayCount;
+        long usedBytes =
+                (gate.expiredBytes + Math.min(gate.unreportedBytes.getCount() - gate.expiredBytes, maxUnansweredBytes))
+                        * gatewayCount;
         return Math.max(0, usedBytes - gate.credit.byteCount() / 2);
     }
 }

@@ -30,6 +30,9 @@ final class LedgerGate {
     /** The heap of the admitted operations that credit does not reflect. */
     final UnreportedUsage unreportedBytes;
 
+    /** An upper bound of the unreportedBytes of unanswered operations that the admission window no longer counts. */
+    long expiredBytes;
+
     HeapCredit credit = HeapCredit.UNKNOWN;
     boolean isAvailable = true;
     int backlogMillis;
@@ -122,6 +125,10 @@ final class LedgerGate {
     /** Returns whether an operation on this ledger alone could find one to wait for, as far as this gateway knows. */
     boolean mayHaveUndecided() {
         return credit.hasUndecided() || unreportedBytes.getCount() > 0;
+    }
+
+    void updateExpiredBytes(long newlyExpiredCost) {
+        expiredBytes = Math.min(expiredBytes + newlyExpiredCost * MAX_HEAP_BYTES_PER_COST, unreportedBytes.getCount());
     }
 
     void chargeOperation() {

@@ -214,6 +214,32 @@ class LostLedgerBacklogTest {
     }
 
     @Test
+    void dependentDebitsDuringASequencerPauseFitTheHeap() {
+        int customerCount = 130 * PAYEE_COUNT;
+        openCustomers("USD", customerCount);
+        loseLedger();
+        submitOperations(130, index -> createExchange("EUR", MAKER + 1, "USD", index * PAYEE_COUNT, PAYEE_COUNT));
+        scheduler.runFor(3 * SECOND);
+        List<SimulatedMachine> sequencers =
+                cluster.context.findMachines(node -> node.id().startsWith("sequencer-"));
+
+        sequencers.forEach(SimulatedMachine::pause);
+        for (int round = 0; round < 30; round++) {
+            int firstIndex = 1000 * round;
+            submitOperations(
+                    1000,
+                    index -> Transfer.of(
+                            createId(), "USD", FIRST_CUSTOMER + (firstIndex + index) % customerCount, MAKER, 1));
+            scheduler.runFor(100 * MILLISECOND);
+        }
+        sequencers.forEach(SimulatedMachine::resume);
+        scheduler.runFor(10 * SECOND);
+
+        requireIndependentWork();
+        requireRecovery();
+    }
+
+    @Test
     void chainsThatStartBeforeTheStallIsDetectedFitTheHeap() {
         openCustomers("USD", PAYEE_COUNT);
         loseLedger();
