@@ -119,6 +119,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [chain-continued-across-a-gap](chain-continued-across-a-gap.md) | A relay continued a chain across a gap |
 | [changed-archive-url](changed-archive-url.md) | `cluster start` created no directory in another archive |
 | [changed-checks](changed-checks.md) | Review of the changed checks |
+| [checkpoints-of-an-abandoned-log](checkpoints-of-an-abandoned-log.md) | Checkpoints of an abandoned log gave wrong past balances |
 | [client-call-completion](client-call-completion.md) | Java calls threw, never completed or overran their timeout |
 | [client-name-resolution](client-name-resolution.md) | A silent name server stopped the Java client |
 | [client-stall-detection](client-stall-detection.md) | The Java client stayed on a gateway that could not serve it |
@@ -139,6 +140,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [damaged-archive-state](damaged-archive-state.md) | A damaged archive object counted as a missing one |
 | [damaged-common-checkpoint](damaged-common-checkpoint.md) | One damaged common checkpoint ended the reads of its range |
 | [damaged-listing](damaged-listing.md) | One damaged listing halted the cluster |
+| [damaged-listings-of-other-stores](damaged-listings-of-other-stores.md) | One damaged listing ended a copy, or hid a cluster from `restore` |
 | [deep-http-pipeline](deep-http-pipeline.md) | More than 128 pipelined requests reset the connection |
 | [deleted-directory-marker](deleted-directory-marker.md) | A replica that repaired an emptied data directory could not restart |
 | [deposed-leader-state](deposed-leader-state.md) | A deposed leader moved the backup back |

@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 record ArchivedClusters(String url) {
     /** Without requestedId, it skips a restored cluster that adds nothing to another one, and tells onSkipped. */
     UUID selectCluster(@Nullable UUID requestedId, Consumer<String> onSkipped) {
-        List<UUID> ids = Archives.openRoot(url).list("", "", Integer.MAX_VALUE).stream()
+        return selectCluster(Archives.openRoot(url), requestedId, onSkipped);
+    }
+
+    /** root is the store at url. */
+    UUID selectCluster(Archive root, @Nullable UUID requestedId, Consumer<String> onSkipped) {
+        List<UUID> ids = root.listConfirmed("").stream()
                 .filter(name -> name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/"))
                 .map(name -> UUID.fromString(name.substring(0, name.length() - 1)))
                 .filter(id -> (requestedId == null || id.equals(requestedId))

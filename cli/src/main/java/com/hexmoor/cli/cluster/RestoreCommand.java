@@ -153,8 +153,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "the archive " + source.url() + " no longer holds cluster " + source.clusterId());
         }
-        lostKeys.addAll(ClusterBackup.listLostIdFiles(target, source));
-        source.ledgers().forEach(ledger -> lostKeys.addAll(source.listMissingSegments(target, ledger)));
+        lostKeys.addAll(ClusterBackup.copyUnlistedObjects(source, old, target));
         if (!lostKeys.isEmpty()) {
             String loss = "the objects "
                     + lostKeys.stream().limit(MAX_PRINTED_KEY_COUNT).toList()

@@ -19,6 +19,8 @@ public interface Archive {
 
     int MAX_PIECE_BYTES = 128 << 10;
 
+    int MAX_LISTING_COUNT = 20;
+
     /** The file that marks a {@link StoreState#PROVISIONAL} directory. */
     String PROVISIONAL_MARKER = ".provisional";
 
@@ -68,6 +70,22 @@ public interface Archive {
      * subdirectory ends in "/". The cost may grow with the size of the directory.
      */
     List<String> list(String directory, String startAfter, int limit);
+
+    /** Lists all of directory until two consecutive listings agree, because a name has no checksum. */
+    default List<String> listConfirmed(String directory) {
+        List<String> names = list(directory, "", Integer.MAX_VALUE);
+        for (int count = 1; count < MAX_LISTING_COUNT; count++) {
+            List<String> previousNames = names;
+            names = list(directory, "", Integer.MAX_VALUE);
+            if (names.equals(previousNames)) {
+                return names;
+            }
+        }
+        throw new ArchiveException(
+                ArchiveException.Kind.UNAVAILABLE,
+                directory,
+                new IllegalStateException("no two of " + MAX_LISTING_COUNT + " consecutive listings agree"));
+    }
 
     /** Deletes key if it exists. */
     void delete(String key);

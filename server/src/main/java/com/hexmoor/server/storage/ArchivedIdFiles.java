@@ -3,6 +3,7 @@ package com.hexmoor.server.storage;
 import com.hexmoor.server.runtime.DiskFile;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's archived id partitions and summaries, by file name, as a backfill needs them. */
@@ -21,6 +22,12 @@ public interface ArchivedIdFiles {
      * blocks.
      */
     List<String> findMissingFiles(List<String> rootNames, long afterPosition);
+
+    /**
+     * Passes the key of every missing file under rootNames to isArchived, and returns those that it rejects or that are damaged
+     * summaries. It reads the accepted summaries from the archive, and uses no listing. It blocks, and throws ArchiveException.
+     */
+    List<String> listLostKeys(List<String> rootNames, Predicate<String> isArchived);
 
     /** Returns whether the replica expects the file in the archive, and has no local copy. It blocks. */
     boolean isMissing(String name);

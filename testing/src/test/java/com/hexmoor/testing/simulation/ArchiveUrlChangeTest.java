@@ -6,10 +6,14 @@ import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import com.hexmoor.server.storage.history.ArchivedHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +149,49 @@ class ArchiveUrlChangeTest {
         cluster.runFor(10);
         assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys());
         assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0000000000000005\\.segment", ".*\\.partition", ".*-.*\\.summary", "00000000/"})
+    void damagedListingsOfThePreviousStoreHideNoObject(String namePattern) {
+        Set<String> expected = oldStore.getObjects().keySet().stream()
+                .filter(key -> key.matches("ledgers/USD/history/.*5\\.segment.*"))
+                .collect(Collectors.toSet());
+        cluster.context.getCluster().getMachines().forEach(SimulatedMachine::crash);
+        oldStore.setListingDamage(name -> name.matches(namePattern) ? "p" + name.substring(1) : name);
+        for (SimulatedMachine machine : cluster.context.getCluster().getMachines()) {
+            ArchivedConfigurationTest.editSettings(machine, Map.of("archive_url", NEW_URL));
+            machine.start(NodeFactory::createNode);
+        }
+        cluster.runFor(70);
+
+        assertThat(listProblemsAndWarnings()).noneMatch(text -> text.contains("previous archive"));
+        assertThat(newStore.getObjects().keySet()).containsAll(listSealedKeys()).containsAll(expected);
+        oldStore.getObjects().clear();
+        cluster.auditCluster();
+    }
+
+    /** Until its restart, a replica can follow the continued log while its store has the abandoned one. */
+    @Test
+    void checkpointsAfterTheLastArchivedSegmentAreNotCopied() {
+        long segmentsEnd = new ArchivedHistory(oldStore, "USD")
+                .listSegmentEnds(0, Long.MAX_VALUE)
+                .getLast();
+        assertThat(segmentsEnd).isLessThan(cluster.started.getDecidedPosition());
+        DamageCluster other = new DamageCluster(RestoredBackupTest.SETTINGS);
+        other.commitTransfers("USD", 300);
+        byte[] content = other.context
+                .getCluster()
+                .getArchive()
+                .readAll("ledgers/USD/checkpoints/00000000/0000000000000100.accounts");
+        List<String> keys = LongStream.of(segmentsEnd, segmentsEnd + 1)
+                .mapToObj("ledgers/USD/checkpoints/00000000/%016x.accounts"::formatted)
+                .toList();
+        keys.forEach(key -> oldStore.getObjects().put(key, content));
+
+        changeUrl(0);
+
+        assertThat(newStore.getObjects().keySet()).filteredOn(keys::contains).containsExactly(keys.getFirst());
     }
 
     @Test

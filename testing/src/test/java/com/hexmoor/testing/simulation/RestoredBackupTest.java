@@ -156,6 +156,22 @@ class RestoredBackupTest {
     }
 
     @Test
+    void objectsThatTheOldArchivesListingsOmitAreCopiedByName() {
+        commitOperations(old.context, old.started.workload, createTransfers(2400));
+        SimulatedArchive target = restoreCluster().getCluster().getArchive();
+        RestoreSource source = Objects.requireNonNull(RestoreSource.read(target));
+        List<String> expected = source.listKeys(oldArchive)
+                .filter(key -> key.matches(".*/history/.*|.*/ids/.*1-0000000000000080-.*\\.partition"))
+                .toList();
+        assertThat(expected).anyMatch(key -> key.endsWith(".segment")).anyMatch(key -> key.endsWith(".partition"));
+
+        assertThat(ClusterBackup.copyUnlistedObjects(source, oldArchive, target))
+                .isEmpty();
+
+        assertThat(target.getObjects().keySet()).containsAll(expected);
+    }
+
+    @Test
     void damagedListingDoesNotRaiseTheEndPosition() {
         commitOperations(old.context, old.started.workload, createTransfers(10));
         oldArchive.setListingDamage(name -> name.replaceFirst("^([0-9a-f]{16})-0([0-9a-f]{15})$", "$1-1$2"));

@@ -18,9 +18,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -99,7 +101,7 @@ final class DirectoryArchive implements Archive {
         return runOrDefault(directory, List.of(), () -> {
             try (Stream<Path> entries = Files.list(root.resolve(directory))) {
                 return entries.filter(entry -> !entry.endsWith(UPLOADS) && !entry.endsWith(PROVISIONAL_MARKER))
-                        .map(entry -> entry.getFileName() + (Files.isDirectory(entry) ? "/" : ""))
+                        .flatMap(entry -> readEntryName(entry).stream())
                         .filter(name -> name.compareTo(startAfter) > 0)
                         .sorted()
                         .limit(limit)
@@ -246,6 +248,18 @@ final class DirectoryArchive implements Archive {
                     Files.deleteIfExists(entry);
                 }
             }
+        }
+    }
+
+    /** Returns nothing if entry has been deleted. After any other failure, a directory must not pass for a file. */
+    private static Optional<String> readEntryName(Path entry) {
+        try {
+            return Optional.of(entry.getFileName()
+                    + (Files.readAttributes(entry, BasicFileAttributes.class).isDirectory() ? "/" : ""));
+        } catch (NoSuchFileException deleted) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -11,11 +11,14 @@ import com.hexmoor.server.wire.LogCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The archive of a cluster, as the source of a restore. It is only read. Methods block, and throw ArchiveException. */
@@ -180,8 +183,26 @@ public final class ClusterBackup {
         return state.layout().ledgers().stream().skip(ledgers.size()).toList();
     }
 
+    /**
+     * Requests from old, by name, the inherited segments and id files that target lacks, because a damaged listing omits
+     * objects. Returns the keys of the lost segments, and of one lost id file for each ledger that has any.
+     */
+    public static List<String> copyUnlistedObjects(RestoreSource source, Archive old, Archive target) {
+        Set<String> triedKeys = new HashSet<>();
+        List<String> lostIdKeys = listLostIdFiles(target, source);
+        // A ledger names its next lost file only once it has the previous one.
+        while (triedKeys.addAll(lostIdKeys)) {
+            lostIdKeys.forEach(key -> RestoreSource.copyIfMissing(key, old, target));
+            lostIdKeys = listLostIdFiles(target, source);
+        }
+        Stream<String> lostSegmentKeys = source.ledgers().stream()
+                .flatMap(ledger -> source.listMissingSegments(target, ledger).stream())
+                .filter(key -> !RestoreSource.copyIfMissing(key, old, target));
+        return Stream.concat(lostIdKeys.stream(), lostSegmentKeys).toList();
+    }
+
     /** Returns the key of an inherited id file that the restored cluster's own archive lacks, for each ledger that lacks any. */
-    public static List<String> listLostIdFiles(Archive target, RestoreSource source) {
+    private static List<String> listLostIdFiles(Archive target, RestoreSource source) {
         var keys = new ArrayList<String>();
         for (RestoreSource.LedgerExtent ledger : source.ledgers()) {
             ArchivedSnapshot snapshot = new RestoreImage(target, ledger.code()).getSnapshot();

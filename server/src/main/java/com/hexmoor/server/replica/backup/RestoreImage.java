@@ -29,7 +29,7 @@ record RestoreImage(Archive archive, String ledgerCode) {
 
     /** Returns the restored position, or 0 if the ledger has no image. */
     long findEndPosition() {
-        return archive.list(getRecordDirectory(ledgerCode), "", Integer.MAX_VALUE).stream()
+        return archive.listConfirmed(getRecordDirectory(ledgerCode)).stream()
                 .filter(name -> name.matches("[0-9a-f]{16}"))
                 .mapToLong(HexFormat::fromHexDigitsToLong)
                 .reduce(0, Math::max);

@@ -6,6 +6,8 @@ import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.CheckpointStore;
 import com.hexmoor.server.storage.history.ArchivedHistory;
 import com.hexmoor.server.storage.ids.ArchivedIdCheck;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks the objects that a restore copies. */
 final class InheritedObjects {
@@ -14,6 +16,15 @@ final class InheritedObjects {
     /** Returns false for the objects whose loss readers tolerate. */
     static boolean isRequired(String key) {
         return key.endsWith(".segment") || ArchivedIdCheck.isIdFile(key);
+    }
+
+    /** Returns the keys of the receipts, marks and summary that the object at key may have. */
+    static List<String> listAccompanyingKeys(String key) {
+        Stream<String> receiptKeys = Stream.of(key + ".receipt", key + ".confirmation");
+        Stream<String> indexKeys = key.endsWith(".segment")
+                ? Stream.of(".marks", ".summary").map(suffix -> key.replaceFirst("\\.segment$", suffix))
+                : Stream.empty();
+        return Stream.concat(receiptKeys, indexKeys).toList();
     }
 
     /** Returns whether key holds another intact segment than its receipt names. It blocks, and throws ArchiveException. */

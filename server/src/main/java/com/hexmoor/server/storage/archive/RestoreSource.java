@@ -137,6 +137,20 @@ public record RestoreSource(String url, UUID clusterId, long position, List<Ledg
         return true;
     }
 
+    /**
+     * Copies an object that a listing of source may have omitted, a segment with its accompanying objects. Returns whether
+     * target has it.
+     */
+    public static boolean copyIfMissing(String key, Archive source, Archive target) {
+        if (target.getSize(key) != Archive.ABSENT) {
+            return true;
+        }
+        InheritedObjects.listAccompanyingKeys(key).stream()
+                .filter(other -> source.getSize(other) != Archive.ABSENT)
+                .forEach(other -> copyObject(other, source, target));
+        return source.getSize(key) != Archive.ABSENT && copyObject(key, source, target);
+    }
+
     /** Reads a segment or an id file, and returns whether it is damaged. Returns false for the objects whose loss readers tolerate. */
     public static boolean isRequiredAndDamaged(Archive archive, String key) {
         return InheritedObjects.isRequired(key) && !InheritedObjects.isIntact(archive, key);

@@ -443,7 +443,8 @@ public final class ArchivedHistory {
     }
 
     /** Returns null if the segment is missing, or its footer is damaged. */
-    private @Nullable SegmentRange findRange(long number) {
+    @Nullable
+    SegmentRange findRange(long number) {
         try {
             return readRange(number);
         } catch (CorruptDataException | ArchiveException failure) {

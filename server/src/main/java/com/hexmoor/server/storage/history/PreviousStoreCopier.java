@@ -13,12 +13,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * After a change of archive_url, copies the objects that are missing or damaged in the new store from the previous one,
  * because the replica may have deleted their local files.
- * It omits objects after the replica's position at the change, which may be of an abandoned log.
+ * It omits objects after the replica's position at the change, which may be of an abandoned log. So may a common checkpoint
+ * after the replica's last archived segment, because that log can have been continued before the replica's restart.
  */
 final class PreviousStoreCopier {
     private final ArchiveContext context;
@@ -102,9 +106,13 @@ final class PreviousStoreCopier {
     }
 
     private RestoreSource selectObjects(PreviousStore store) {
+        return selectObjects(store, store.position());
+    }
+
+    private RestoreSource selectObjects(PreviousStore store, long maxCheckpointPosition) {
         var extent = new RestoreSource.LedgerExtent(context.ledgerCode, store.segmentCount(), store.position());
         return new RestoreSource(
-                store.url(), context.runtime.getCluster().clusterId(), store.position(), List.of(extent), false);
+                store.url(), context.runtime.getCluster().clusterId(), maxCheckpointPosition, List.of(extent), false);
     }
 
     /** An operator's interrupted copy can have left part of an object. The segments and id files are listed in key order. */
@@ -132,7 +140,6 @@ final class PreviousStoreCopier {
     private List<String> copyStore(PreviousStore store, List<String> idRootNames) {
         Archive target = context.archive.objects;
         RestoreSource selection = selectObjects(store);
-        RestoreSource.LedgerExtent extent = selection.ledgers().getFirst();
         var damagedKeys = new ArrayList<String>();
         target.verifyPermanentCopy(() -> {
             Archive source = context.runtime.openArchive(store.url());
@@ -146,7 +153,8 @@ final class PreviousStoreCopier {
                 }
             } catch (ArchiveException unavailable) {
                 // The operator may have moved the store, or renamed its endpoint.
-                if (!selection.listMissingSegments(target, extent).isEmpty() || lacksIdFile(target, idRootNames)) {
+                if (!listLostKeys(store, idRootNames, key -> target.getSize(key) != Archive.ABSENT)
+                        .isEmpty()) {
                     throw unavailable;
                 }
                 verifyTarget(store, target);
@@ -155,7 +163,7 @@ final class PreviousStoreCopier {
                 }
                 return true;
             }
-            selection
+            selectObjects(store, findSegmentsEnd(store, source))
                     .listMissingKeys(source, target)
                     .filter(key -> !RestoreSource.copyObject(key, source, target))
                     .forEach(damagedKeys::add);
@@ -166,10 +174,13 @@ final class PreviousStoreCopier {
                     .filter(key ->
                             source.getSize(key) == Archive.ABSENT || !RestoreSource.copyObject(key, source, target))
                     .forEach(damagedKeys::add);
+            // A damaged listing omits objects, so those that the replica needs are also requested by name.
+            damagedKeys.addAll(
+                    listLostKeys(store, idRootNames, key -> RestoreSource.copyIfMissing(key, source, target)));
             copyRestoreSource(source, target);
             return true;
         });
-        return damagedKeys;
+        return damagedKeys.stream().distinct().toList();
     }
 
     /** Only that record tells whether a restored cluster still needs its old archive, and where that is. */
@@ -179,8 +190,21 @@ final class PreviousStoreCopier {
         }
     }
 
-    private boolean lacksIdFile(Archive target, List<String> rootNames) {
-        return idFiles.findMissingFiles(rootNames, 0).stream()
-                .anyMatch(name -> target.getSize(idFiles.getArchiveKey(name)) == Archive.ABSENT);
+    /** Returns the position through which the replica has compared the history in source with its own, or 0. */
+    private long findSegmentsEnd(PreviousStore store, Archive source) {
+        SegmentRange last = store.segmentCount() == 0
+                ? null
+                : new ArchivedHistory(source, context.ledgerCode).findRange(store.segmentCount() - 1);
+        return last == null ? 0 : Math.min(last.lastPosition(), store.position());
+    }
+
+    /** Returns the keys that isArchived rejects, of the segments in store and of the id files that have no local copy. */
+    private List<String> listLostKeys(PreviousStore store, List<String> idRootNames, Predicate<String> isArchived) {
+        return Stream.concat(
+                        LongStream.range(0, store.segmentCount())
+                                .mapToObj(context.archive::getSegmentKey)
+                                .filter(isArchived.negate()),
+                        idFiles.listLostKeys(idRootNames, isArchived).stream())
+                .toList();
     }
 }

@@ -70,7 +70,8 @@ public final class ArchivedIdCheck {
                 listedNames = Set.copyOf(archive.list(directory, "", Integer.MAX_VALUE));
                 listedDirectory = directory;
             }
-            return listedNames.contains(name.text()) ? null : key;
+            // The listing may be damaged.
+            return listedNames.contains(name.text()) || archive.getSize(key) != Archive.ABSENT ? null : key;
         }
         try {
             return archive.getSize(key) == Archive.ABSENT

@@ -1,10 +1,13 @@
 package com.hexmoor.server.storage.ids;
 
+import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.storage.ArchivedIdFiles;
+import com.hexmoor.server.storage.archive.ChecksummedObjects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,31 @@ final class IdBackfill implements ArchivedIdFiles {
     }
 
     @Override
+    public List<String> listLostKeys(List<String> rootNames, Predicate<String> isArchived) {
+        List<String> lostKeys = new ArrayList<>();
+        for (String text : findMissingFiles(rootNames, 0)) {
+            SealedName name = new SealedName(text);
+            String key = archive.getKey(name);
+            if (!isArchived.test(key)) {
+                lostKeys.add(key);
+            } else if (!name.isPartition()) {
+                List<String> childNames = readArchivedChildren(name);
+                lostKeys.addAll(childNames == null ? List.of(key) : listLostKeys(childNames, isArchived));
+            }
+        }
+        return lostKeys;
+    }
+
+    /** Returns null if the object of summary is damaged. */
+    private @Nullable List<String> readArchivedChildren(SealedName summary) {
+        try {
+            return ChecksummedObjects.retryIfDamaged(() -> listChildren(archive.readAll(summary), summary.text()));
+        } catch (CorruptDataException damage) {
+            return null;
+        }
+    }
+
+    @Override
     public boolean isMissing(String name) {
         try (DiskFile file = openLocalFile(name)) {
             return file == null && sealedFiles.isArchived(new SealedName(name));
@@ -106,7 +134,11 @@ final class IdBackfill implements ArchivedIdFiles {
     }
 
     private static List<String> listChildren(IdFile summary) {
-        return IdSummary.decode(summary.readAll(), summary.name).children().stream()
+        return listChildren(summary.readAll(), summary.name);
+    }
+
+    private static List<String> listChildren(byte[] summary, String name) {
+        return IdSummary.decode(summary, name).children().stream()
                 .map(child -> child.name().text())
                 .toList();
     }

@@ -56,6 +56,16 @@ class ArchiveTest {
     }
 
     @Test
+    void entryWhoseTypeIsUnreadableFailsTheListing() throws IOException {
+        Path history = Files.createDirectories(directory.resolve(CLUSTER_ID + "/history"));
+        // A link to itself makes stat fail with ELOOP.
+        Files.createSymbolicLink(history.resolve("00000000"), history.resolve("00000000"));
+        Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
+
+        checkFailure(Kind.UNAVAILABLE, () -> archive.list("history/", "", 10));
+    }
+
+    @Test
     void recreatedDirectoryIsProvisionalUntilItIsConfirmed() throws IOException {
         Archive archive = Archives.openCluster("file:" + directory, CLUSTER_ID);
         archive.createProvisionalStore();
